@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
-public final class DuckDbPool implements AutoCloseable {
+public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     /**
      * @param children how many sessions may be open at once
      * @param queryBytes the memory that DuckDB allows itself
@@ -53,6 +53,7 @@ public final class DuckDbPool implements AutoCloseable {
     private record Idle(ChildProcess child, long sinceNanos) {}
 
     private final Limits limits;
+    private final SharedCapacity shares;
     /** One for each child that is neither running nor starting. */
     private final Semaphore unstarted;
     /** The most recently used is first, so that the others can grow old. */
@@ -68,18 +69,39 @@ public final class DuckDbPool implements AutoCloseable {
 
     public DuckDbPool(Limits limits) {
         this.limits = limits;
+        shares = new SharedCapacity(limits.children());
         unstarted = new Semaphore(limits.children());
     }
 
-    /**
-     * @param timeoutMillis how long to wait for a child, and then how long the session may last
-     * @param isAbandoned another thread tests it, and kills the child once it holds
-     * @throws DuckDbException if no child is to be had
-     */
+    /** For the node's own work, which counts against no owner's share. */
+    @Override
     public DuckDbSession open(long timeoutMillis, BooleanSupplier isAbandoned) throws InterruptedException {
-        long began = System.nanoTime();
+        return open(System.nanoTime(), timeoutMillis, isAbandoned, () -> {});
+    }
+
+    /** Opens sessions for the owner of a token. One beyond the owner's {@link SharedCapacity share} of the children waits. */
+    public DuckDbSessions shareOf(String owner) {
+        return (timeoutMillis, isAbandoned) -> {
+            long began = System.nanoTime();
+            if (!shares.awaitPlace(owner, timeoutMillis, isAbandoned)) {
+                throw new DuckDbException(
+                        UNAVAILABLE,
+                        "this token's share of the " + limits.children() + " processes that run SQL is busy");
+            }
+            try {
+                return open(began, timeoutMillis, isAbandoned, () -> shares.giveBack(owner, 1));
+            } catch (InterruptedException | RuntimeException e) {
+                shares.giveBack(owner, 1);
+                throw e;
+            }
+        };
+    }
+
+    private DuckDbSession open(long began, long timeoutMillis, BooleanSupplier isAbandoned, Runnable afterClose)
+            throws InterruptedException {
         ChildProcess child = null;
-        if (queue.tryLock(timeoutMillis, TimeUnit.MILLISECONDS)) {
+        if (queue.tryLock(
+                timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began), TimeUnit.MILLISECONDS)) {
             try {
                 child = awaitChild(began, timeoutMillis, isAbandoned);
             } finally {
@@ -89,7 +111,7 @@ public final class DuckDbPool implements AutoCloseable {
         if (child == null) {
             throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
         }
-        return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned);
+        return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned, afterClose);
     }
 
     /** Starts the first child in the background, unless there is one. */

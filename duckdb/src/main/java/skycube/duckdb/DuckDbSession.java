@@ -39,6 +39,7 @@ public final class DuckDbSession implements AutoCloseable {
     private final ChildProcess child;
     private final DuckDbPool.Limits limits;
     private final long timeoutMillis;
+    private final Runnable afterClose;
     private final CountDownLatch closed = new CountDownLatch(1);
     /** Whoever sets it decides the child's fate: the watch kills it, and {@link #close} may give it back. */
     private final AtomicBoolean isDecided = new AtomicBoolean();
@@ -52,7 +53,9 @@ public final class DuckDbSession implements AutoCloseable {
             ChildProcess child,
             DuckDbPool.Limits limits,
             long timeoutMillis,
-            BooleanSupplier isAbandoned) {
+            BooleanSupplier isAbandoned,
+            Runnable afterClose) {
+        this.afterClose = afterClose;
         this.pool = pool;
         this.child = child;
         this.limits = limits;
@@ -132,6 +135,7 @@ public final class DuckDbSession implements AutoCloseable {
             pool.discard(child);
         }
         closed.countDown();
+        afterClose.run();
     }
 
     private void createView(Table table, IntFunction<String> value, String source) {

@@ -161,6 +161,18 @@ class DuckDbPoolTest {
     }
 
     @Test
+    void oneOwnerLeavesAChildForTheNext() throws Exception {
+        DuckDbSessions greedy = POOL.shareOf("shop");
+        for (int round = 0; round < 2; round++) {
+            try (var _ = greedy.open(LONG_ENOUGH, () -> false)) {
+                assertThat(catchThrowableOfType(DuckDbException.class, () -> greedy.open(1, () -> false)))
+                        .hasMessageContaining("share");
+                POOL.shareOf("operator").open(LONG_ENOUGH, () -> false).close();
+            }
+        }
+    }
+
+    @Test
     void aBusyChildEndsWithItsParent() throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process parent = new ProcessBuilder(

@@ -16,7 +16,7 @@ import skycube.postgres.protocol.SqlState;
 
 /**
  * One client's socket, and how long the client may keep it waiting. Its own thread reads and writes. Any thread may cancel its
- * statement, ask whether it is overdue, or close it.
+ * statement or close it.
  */
 final class Connection implements AutoCloseable {
     private static final long NEVER = Long.MAX_VALUE;
@@ -34,6 +34,9 @@ final class Connection implements AutoCloseable {
     private volatile long deadline;
 
     private volatile boolean isCancelled;
+    private volatile BooleanSupplier isTokenValid = () -> true;
+    /** When its token was last found valid. Only the thread that looks for overdue connections touches it. */
+    private long validAt;
 
     Connection(Socket socket, PostgresServer.Limits limits) throws IOException {
         this.socket = socket;
@@ -68,7 +71,8 @@ final class Connection implements AutoCloseable {
         out = new ReplyWriter(new TimedOutput(channel.getOutputStream()));
     }
 
-    void onLogin() throws IOException {
+    void onLogin(BooleanSupplier tokenTest) throws IOException {
+        isTokenValid = tokenTest;
         isLoggedIn = true;
         deadline = NEVER;
         in = new RequestReader(new BufferedInputStream(channel.getInputStream()));
@@ -100,7 +104,9 @@ final class Connection implements AutoCloseable {
     }
 
     boolean isOverdue() {
-        return age() > deadline;
+        long age = age();
+        validAt = isTokenValid.getAsBoolean() ? age : validAt;
+        return age > deadline || age - validAt > limits.revokedMillis();
     }
 
     /** It closes the socket below TLS, which never waits for the client. */

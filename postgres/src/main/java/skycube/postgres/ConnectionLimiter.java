@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.SqlState;
 
 /** Counts the open connections against their limits. A <em>stranger</em> is one that has yet to show a token. Safe for any thread. */
@@ -22,9 +23,12 @@ final class ConnectionLimiter {
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
     private final Map<Long, Connection> sessionsByKey = new HashMap<>();
+    private final Map<Connection, String> owners = new HashMap<>();
+    private final SharedCapacity places;
 
     ConnectionLimiter(PostgresServer.Limits limits) {
         this.limits = limits;
+        places = new SharedCapacity(limits.sessions());
     }
 
     /** If there are too many, the oldest goes of the address that has the most. So strangers cannot keep a token's holder out. */
@@ -41,11 +45,12 @@ final class ConnectionLimiter {
     }
 
     /** Returns the secret by which its statements can be cancelled. Its upper half passes for a process id, so it is positive. */
-    synchronized long promote(Connection connection) {
-        if (sessionsByKey.size() >= limits.sessions()) {
-            throw SqlState.TOO_MANY_CONNECTIONS.error("this hub has " + limits.sessions()
-                    + " sessions, which is the most; close some, or ask the other hub");
+    synchronized long promote(Connection connection, String owner) {
+        if (!places.tryTake(owner, 1)) {
+            throw SqlState.TOO_MANY_CONNECTIONS.error("this token has its share of the hub's " + limits.sessions()
+                    + " sessions; close some, or ask the other hub");
         }
+        owners.put(connection, owner);
         strangers.remove(connection);
         long key = random.longs(0, Long.MAX_VALUE)
                 .filter(drawn -> !sessionsByKey.containsKey(drawn))
@@ -64,6 +69,9 @@ final class ConnectionLimiter {
     synchronized void remove(Connection connection) {
         strangers.remove(connection);
         sessionsByKey.values().remove(connection);
+        if (owners.remove(connection) instanceof String owner) {
+            places.giveBack(owner, 1);
+        }
         connection.close();
     }
 

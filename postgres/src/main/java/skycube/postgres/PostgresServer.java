@@ -11,6 +11,7 @@ import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
 
@@ -22,11 +23,19 @@ public final class PostgresServer implements AutoCloseable {
      * @param loginMillis from a connection's opening until it has shown a token
      * @param idleMillis for a session's next message
      * @param writeMillis for a client to take the next piece of a reply
+     * @param revokedMillis for a session whose token is refused. Meanwhile its next statement is told why, and a token's file can be
+     *     copied anew
      */
     public record Limits(
-            int strangers, int sessions, long resultBytes, long loginMillis, long idleMillis, long writeMillis) {
+            int strangers,
+            int sessions,
+            long resultBytes,
+            long loginMillis,
+            long idleMillis,
+            long writeMillis,
+            long revokedMillis) {
         public Limits(int strangers, int sessions, long resultBytes) {
-            this(strangers, sessions, resultBytes, 10_000, 3_600_000, 60_000);
+            this(strangers, sessions, resultBytes, 10_000, 3_600_000, 60_000, 2_000);
         }
     }
 
@@ -34,8 +43,8 @@ public final class PostgresServer implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final int BACKLOG = 512;
 
-    /** A client's SQL about the catalog runs in a child of its own, which has seen no lookup and no answer. */
-    private final DuckDbPool catalogPool = new DuckDbPool(DuckDbPool.Limits.of(1));
+    /** A client's SQL about the catalog runs in children of their own, which have seen no lookup and no answer. */
+    private final DuckDbPool catalogPool = new DuckDbPool(DuckDbPool.Limits.of(2));
 
     private final ServerSocket listener = new ServerSocket();
     private final LongAdder failures = new LongAdder();
@@ -43,7 +52,7 @@ public final class PostgresServer implements AutoCloseable {
     private final QueryBackend.Login login;
     private final Limits limits;
     private final ConnectionLimiter connections;
-    private final ResultBudget budget;
+    private final SharedCapacity resultHeap;
 
     /** @param tls if it is present, no client is served without it */
     public PostgresServer(InetSocketAddress address, Optional<SSLContext> tls, QueryBackend.Login login, Limits limits)
@@ -52,7 +61,7 @@ public final class PostgresServer implements AutoCloseable {
         this.login = login;
         this.limits = limits;
         connections = new ConnectionLimiter(limits);
-        budget = new ResultBudget(limits.resultBytes());
+        resultHeap = new SharedCapacity(limits.resultBytes());
         listener.setReuseAddress(true);
         listener.bind(address, BACKLOG);
         Thread.ofPlatform().name("postgres-accept").daemon().start(this::acceptAll);
@@ -122,21 +131,27 @@ public final class PostgresServer implements AutoCloseable {
                 instanceof Handshake.Credentials(var startup, String token))) {
             return;
         }
-        if (login.open(token).isEmpty()) {
-            throw SqlState.INVALID_PASSWORD.error(
-                    "password authentication failed: the password must be an operator's token");
-        }
+        String owner = ownerOf(token)
+                .orElseThrow(() -> SqlState.INVALID_PASSWORD.error(
+                        "password authentication failed: the password must be an operator's token"));
         var settings = new Settings(startup.parameters());
-        long cancelKey = connections.promote(connection);
-        connection.onLogin();
+        long cancelKey = connections.promote(connection, owner);
+        connection.onLogin(() -> ownerOf(token).filter(owner::equals).isPresent());
         connection.out().loggedIn(cancelKey);
-        try (var session = new Session(connection, settings, () -> databaseOf(token), catalogPool, budget)) {
+        var budget = new ResultBudget(resultHeap, limits.resultBytes(), owner);
+        try (var session =
+                new Session(connection, settings, () -> databaseOf(token), catalogPool.shareOf(owner), budget)) {
             session.serve();
         }
     }
 
+    private Optional<String> ownerOf(String token) {
+        return login.open(token).map(QueryBackend.Access::owner);
+    }
+
     private QueryBackend databaseOf(String token) {
         return login.open(token)
+                .map(QueryBackend.Access::backend)
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("the session's token has been revoked"));
     }
 }

@@ -10,9 +10,12 @@ import skycube.postgres.protocol.PostgresError;
 /** What one client may ask. Its methods refuse with a {@link PostgresError}, and are safe for any thread. */
 public interface QueryBackend {
     interface Login {
-        /** Empty unless the token may ask questions. It is called again for each statement, so that a revoked token ends its sessions. */
-        Optional<QueryBackend> open(String token);
+        /** Empty unless the token may ask questions. It is called again and again, so that a revoked token ends its sessions. */
+        Optional<Access> open(String token);
     }
+
+    /** @param owner the sessions of one owner have one share of the port's limits */
+    record Access(String owner, QueryBackend backend) {}
 
     /**
      * @param rows they are read once. Their values are those of a {@link skycube.duckdb.ResultTable}

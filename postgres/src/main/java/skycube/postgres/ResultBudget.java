@@ -1,9 +1,10 @@
 package skycube.postgres;
 
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.SqlState;
 
-/** Bounds the heap that all sessions' portals hold, with the rows that their clients have yet to read. Safe for any thread. */
-final class ResultBudget {
+/** One owner's view of the heap that all sessions' portals may hold, with the rows that their clients have yet to read. Safe for any thread. */
+record ResultBudget(SharedCapacity heap, long maxBytes, String owner) {
     /** So little is always granted, so that the holders of large results cannot refuse everybody's small statements. */
     private static final long SMALL_BYTES = 32 << 10;
 
@@ -12,32 +13,26 @@ final class ResultBudget {
         private long bytes;
 
         void add(long more) {
-            synchronized (ResultBudget.this) {
-                if (heldBytes + more > maxBytes && bytes + more > SMALL_BYTES) {
-                    throw SqlState.INSUFFICIENT_RESOURCES.error("the results that wait for their clients may take "
-                            + (maxBytes >> 20) + " MiB, and this one does not fit; ask again, or ask for fewer rows");
+            synchronized (heap) {
+                if (bytes + more <= SMALL_BYTES) {
+                    heap.take(owner, more);
+                } else if (heap.held() + more > maxBytes || !heap.tryTake(owner, more)) {
+                    throw SqlState.INSUFFICIENT_RESOURCES.error(
+                            "the results that wait for their clients may take " + (maxBytes >> 20)
+                                    + " MiB, and this one does not fit this token's share; ask again, or ask for fewer rows");
                 }
-                remove(-more);
             }
+            bytes += more;
         }
 
         void remove(long fewer) {
-            synchronized (ResultBudget.this) {
-                bytes -= fewer;
-                heldBytes -= fewer;
-            }
+            bytes -= fewer;
+            heap.giveBack(owner, fewer);
         }
 
         void release() {
             remove(bytes);
         }
-    }
-
-    private final long maxBytes;
-    private long heldBytes;
-
-    ResultBudget(long maxBytes) {
-        this.maxBytes = maxBytes;
     }
 
     Share newShare() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSessions;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.ReplyWriter;
@@ -39,7 +39,7 @@ final class Session implements AutoCloseable {
             Connection connection,
             Settings settings,
             Supplier<QueryBackend> database,
-            DuckDbPool catalogPool,
+            DuckDbSessions catalogPool,
             ResultBudget budget) {
         this.connection = connection;
         this.out = connection.out();

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.duckdb.DuckDbException;
-import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSessions;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.CatalogQuery;
@@ -25,7 +25,7 @@ import skycube.postgres.text.TokenRewriteRule;
 /** Hands each statement to whoever answers it: the session itself, the catalog, or the database. */
 record StatementRunner(
         Supplier<QueryBackend> database,
-        DuckDbPool catalogPool,
+        DuckDbSessions catalogPool,
         Settings settings,
         SessionCommands commands,
         Connection connection) {

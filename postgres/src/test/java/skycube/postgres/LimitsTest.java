@@ -19,13 +19,13 @@ class LimitsTest {
 
     @Test
     void strangersMakeWayForEachOtherAndSessionsAreCounted() throws Exception {
-        try (var port = new Port(new EchoDatabase(), new Limits(3, 2, 1 << 20, 600_000, 600_000, 600_000))) {
+        try (var port = new Port(new EchoDatabase(), new Limits(3, 2, 1 << 20, 600_000, 600_000, 600_000, 600_000))) {
             var strangers = new ArrayList<RawClient>();
             for (int i = 0; i < 10; i++) {
                 strangers.add(new RawClient(port));
             }
             try (var first = RawClient.loggedIn(port);
-                    var second = RawClient.loggedIn(port);
+                    var second = RawClient.loggedIn(port, "other");
                     var third = new RawClient(port)) {
                 third.send(RawClient.LOGIN);
 
@@ -41,12 +41,45 @@ class LimitsTest {
     }
 
     @Test
+    void oneTokenLeavesSessionsForOthersAndLosesItsOwnWhenItIsRevoked() throws Exception {
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 4, 1 << 20, 600_000, 600_000, 600_000, 0));
+                var idle = RawClient.loggedIn(port);
+                var _ = RawClient.loggedIn(port);
+                var _ = RawClient.loggedIn(port);
+                var fourth = new RawClient(port)) {
+            assertThat(ask(fourth, RawClient.LOGIN)).isEqualTo("RE(53300).");
+            try (var other = RawClient.loggedIn(port, "other")) {
+                port.tokens.remove(Port.TOKEN);
+
+                assertThat(idle.repliesUntil('Z')).isEqualTo(".");
+                assertThat(ask(other, QUESTION)).isEqualTo("TDCZ");
+            }
+            awaitNoSessions(port);
+        }
+    }
+
+    @Test
+    void oneTokenLeavesRoomForTheResultsOfOthers() throws IOException {
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 200_100_000));
+                var holder = RawClient.loggedIn(port);
+                var other = RawClient.loggedIn(port, "other")) {
+            ask(holder, message('Q', "BEGIN"));
+            for (int cursor = 0; cursor < 5; cursor++) {
+                ask(holder, portal("c" + cursor, "many"), message('E', "c" + cursor, 1), SYNC);
+            }
+
+            assertThat(ask(other, portal("", "many"), message('E', "", 1), SYNC))
+                    .isEqualTo("12DsZ");
+        }
+    }
+
+    @Test
     void aClientThatDoesNotLogInOrSaysNothingMoreIsDropped() throws IOException {
-        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 1 << 20, 100, 600_000, 600_000));
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 1 << 20, 100, 600_000, 600_000, 600_000));
                 var stranger = new RawClient(port)) {
             assertThat(stranger.repliesUntil('Z')).isEqualTo(".");
         }
-        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 1 << 20, 600_000, 100, 600_000));
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 1 << 20, 600_000, 100, 600_000, 600_000));
                 var idle = RawClient.loggedIn(port)) {
             assertThat(idle.repliesUntil('Z')).isEqualTo(".");
         }
@@ -54,7 +87,7 @@ class LimitsTest {
 
     @Test
     void aClientThatDoesNotReadIsDroppedAndItsResultsRoomIsFreeAgain() throws Exception {
-        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 50 << 20, 600_000, 600_000, 2_000))) {
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 50 << 20, 600_000, 600_000, 2_000, 600_000))) {
             try (var deaf = RawClient.loggedIn(port)) {
                 deaf.send(message('Q', "SELECT 'many " + "x".repeat(1_000) + "'"));
                 awaitNoSessions(port);

@@ -16,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A server on a free port of the loopback, without TLS. */
 final class Port implements AutoCloseable {
     static final String TOKEN = "sesame";
-    static final PostgresServer.Limits ROOMY = new PostgresServer.Limits(100, 100, 64 << 20);
+    static final PostgresServer.Limits ROOMY =
+            new PostgresServer.Limits(100, 100, 64 << 20, 10_000, 3_600_000, 60_000, 600_000);
 
     final Set<String> tokens = ConcurrentHashMap.newKeySet();
     final PostgresServer server;
@@ -27,7 +28,9 @@ final class Port implements AutoCloseable {
             server = new PostgresServer(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     Optional.empty(),
-                    token -> tokens.contains(token) ? Optional.of(database) : Optional.empty(),
+                    token -> tokens.contains(token)
+                            ? Optional.of(new QueryBackend.Access(token, database))
+                            : Optional.empty(),
                     limits);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

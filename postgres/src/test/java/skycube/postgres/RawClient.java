@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Sends the test's own server whatever bytes it is given. */
 final class RawClient implements AutoCloseable {
-    static final byte[] LOGIN = join(frame(3 << 16, "user", "anyone", ""), message('p', Port.TOKEN));
+    static final byte[] LOGIN = login(Port.TOKEN);
 
     final Socket socket;
     private final DataInputStream in;
@@ -25,10 +25,20 @@ final class RawClient implements AutoCloseable {
     }
 
     static RawClient loggedIn(Port port) throws IOException {
+        return loggedIn(port, Port.TOKEN);
+    }
+
+    /** The port is told of the token first. */
+    static RawClient loggedIn(Port port, String token) throws IOException {
+        port.tokens.add(token);
         var client = new RawClient(port);
-        client.send(LOGIN);
+        client.send(login(token));
         client.repliesUntil('Z');
         return client;
+    }
+
+    static byte[] login(String token) {
+        return join(frame(3 << 16, "user", "anyone", ""), message('p', token));
     }
 
     /** A String ends with a zero, and a number has the size of its class. */

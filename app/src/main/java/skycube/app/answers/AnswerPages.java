@@ -20,8 +20,11 @@ import skycube.app.http.Problem;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
 import skycube.outer.OneTimeQuestion;
+import skycube.outer.ReaderScope;
 import skycube.outer.SiteDialectCheck;
 import skycube.outer.UnansweredException;
+import skycube.outer.cut.CutQuery;
+import skycube.sql.Plan;
 import skycube.sql.Rows;
 
 /**
@@ -98,7 +101,6 @@ public final class AnswerPages {
             throws IOException, InterruptedException {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
-        requireOwn(call, query, source);
         AnswerPage page = cursor != null
                 ? next(query, cursor, request, source, store)
                 : first(query, source.get(), request).orElseThrow(AnswerPages::noRoom);
@@ -119,20 +121,10 @@ public final class AnswerPages {
         PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
         Optional<OneTimeQuestion> repeated = cursor == null ? Optional.empty() : SqlRequestParser.readIfValid(call);
-        requireOwn(call, null, () -> source.get(repeated.orElseThrow(PinnedAnswers::gone)));
         AnswerPage page = cursor != null
                 ? nextOfLookBack(repeated, cursor, request, source, store)
                 : first(null, source.get(SqlRequestParser.read(call)), request).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
-    }
-
-    /** The cursor of a final answer can be worked out by anybody, so a token with a condition must be given that answer itself. */
-    private static void requireOwn(HttpCall call, @Nullable String query, Source source)
-            throws IOException, InterruptedException {
-        Optional<String> id = PageCursor.finalIdIn(call.parameter("cursor"));
-        if (id.isPresent() && call.scope().isLimited()) {
-            lookUp(id.get(), query, source);
-        }
     }
 
     Optional<AnswerPage> first(@Nullable String query, Answer answer, int limit) {
@@ -148,7 +140,7 @@ public final class AnswerPages {
             return Optional.of(page(heading, rows, null, request));
         }
         // A pin's rows come in the query's order, which a selection that sorts them has no use for.
-        return pin(PageCursor.finalId(heading, request.heading(), answer), heading, rows)
+        return pin(PageCursor.finalId(heading, request.heading(), answer), request.scope(), heading, rows)
                 .map(pin -> page(heading, request.selection().isSorted() ? rows : pin.rows, pin, request));
     }
 
@@ -168,15 +160,16 @@ public final class AnswerPages {
                     "cursor: it keeps its own place, sort and search; leave out offset, and change neither of the others");
         }
         String id = place.pinId();
-        PinnedAnswers.Pin pin = pins.find(id).orElse(null);
+        String key = id + PageCursor.keySuffixOf(request.scope());
+        PinnedAnswers.Pin pin = pins.find(key).orElse(null);
         if (pin == null) {
-            PinRecoveryFile.Revision revision = recover(id, query, source, store);
-            pin = pin(id, revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
+            PinRecoveryFile.Revision revision = recover(id, key, query, source, store);
+            pin = pin(id, request.scope(), revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
         }
         if (!Objects.equals(pin.heading.query(), query) || place.offset() > pin.rows.count()) {
             throw ofAnotherAnswer();
         }
-        return page(pin.heading, pin.rows, pin, new PageRequest(request.limit(), place.offset(), place.selection()));
+        return page(pin.heading, pin.rows, pin, request.at(place));
     }
 
     private AnswerPage nextOfLookBack(
@@ -189,10 +182,18 @@ public final class AnswerPages {
         AnswerPage page =
                 next(null, cursor, request, () -> source.get(question.orElseThrow(PinnedAnswers::gone)), store);
         if (question.orElse(null) instanceof OneTimeQuestion asked
-                && !page.answers(asked, SiteDialectCheck.planOf(schema.get(), asked.sql()))) {
+                && !page.answers(asked, planOf(asked, request.scope()))) {
             throw ofAnotherAnswer();
         }
         return page;
+    }
+
+    /** The plan of a question that the sites' dialect has whole, with the reader's condition. */
+    private Optional<Plan> planOf(OneTimeQuestion question, ReaderScope scope) {
+        Schema known = schema.get();
+        return SiteDialectCheck.planOf(known, question.sql())
+                .map(plan -> Plan.compile(
+                        known, scope.restrict(CutQuery.of(plan), known).parts().getFirst()));
     }
 
     public void report(Metrics metrics) {
@@ -211,8 +212,8 @@ public final class AnswerPages {
                 .toList();
     }
 
-    private Optional<PinnedAnswers.Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
-        Optional<PinnedAnswers.Pin> pin = writer.pin(id, heading, rows);
+    private Optional<PinnedAnswers.Pin> pin(@Nullable String id, ReaderScope scope, AnswerHeading heading, Rows rows) {
+        Optional<PinnedAnswers.Pin> pin = writer.pin(id, PageCursor.keySuffixOf(scope), heading, rows);
         if (pin.isEmpty()) {
             refusals.increment();
         }
@@ -224,7 +225,8 @@ public final class AnswerPages {
         Supplier<PinnedAnswers.Hold> hold = pin == null ? () -> () -> {} : () -> pins.hold(pin);
         RowSelection selection = request.selection();
         try (var _ = hold.get()) {
-            Rows rows = selections.select(pin == null ? null : pin.id, all, heading.columns(), selection);
+            Rows rows = selections.select(
+                    request.scope().owner(), pin == null ? null : pin.key, all, heading.columns(), selection);
             int from = Math.min(request.offset(), rows.count());
             int to = Math.min(rows.count(), from + request.limit());
             String cursor = pin == null || to == rows.count() ? null : new PageCursor(pin.id, to, selection).text();
@@ -232,10 +234,11 @@ public final class AnswerPages {
         }
     }
 
-    /** Finds a revision that this process does not hold. */
-    private PinRecoveryFile.Revision recover(String id, @Nullable String query, Source source, LookBackSource store)
+    /** Finds a revision that this process does not hold for the reader. The sources give only what that reader may see. */
+    private PinRecoveryFile.Revision recover(
+            String id, String key, @Nullable String query, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        switch (PinRecoveryFile.redeem(id, folder, schema.get()).orElse(null)) {
+        switch (PinRecoveryFile.redeem(key, folder, schema.get()).orElse(null)) {
             case PinRecoveryFile.Revision revision -> {
                 return revision;
             }

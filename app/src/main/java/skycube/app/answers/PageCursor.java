@@ -1,7 +1,6 @@
 package skycube.app.answers;
 
 import java.util.HexFormat;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.hub.model.Answer;
+import skycube.outer.ReaderScope;
 
 /**
  * Where the next page of an answer begins. Its text is {@code PIN-OFFSET}, followed by {@code .SELECTION} if the rows are
  * sorted or searched.
  *
- * @param pinId names one revision among the {@link PinnedAnswers}
+ * @param pinId names one revision among the {@link PinnedAnswers} of its reader
  */
 record PageCursor(String pinId, int offset, RowSelection selection) {
     private static final String FINAL = "final_";
@@ -33,13 +33,12 @@ record PageCursor(String pinId, int offset, RowSelection selection) {
         return pinId + "-" + offset + (selection.equals(RowSelection.ALL) ? "" : "." + selection.encoded());
     }
 
-    /** Empty unless the text is the cursor of a final answer. */
-    static Optional<String> finalIdIn(@Nullable String text) {
-        return Optional.ofNullable(text)
-                .map(TEXT::matcher)
-                .filter(Matcher::matches)
-                .map(parts -> parts.group(1))
-                .filter(PageCursor::isFinalId);
+    /**
+     * What follows the id in the key under which a node keeps a reader's pin. A token with a condition has pins of its own, so another's
+     * cursor finds nothing for it. All other tokens may read every answer, and share theirs.
+     */
+    static String keySuffixOf(ReaderScope scope) {
+        return scope.isLimited() ? "_" + HexFormat.of().toHexDigits(Digest.of(scope.owner())) : "";
     }
 
     static boolean isFinalId(String pinId) {

@@ -3,13 +3,16 @@ package skycube.app.answers;
 import java.util.stream.Stream;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
+import skycube.outer.ReaderScope;
 
 /**
  * The page that a URL asks for, if it has no cursor.
  *
  * @param offset how many rows of the selection come before the page
+ * @param scope of the token that asks
  */
-public record PageRequest(int limit, int offset, RowSelection selection, HeadingDetailLevel heading) {
+public record PageRequest(
+        int limit, int offset, RowSelection selection, HeadingDetailLevel heading, ReaderScope scope) {
     private static final int DEFAULT_LIMIT = 1_000;
     public static final int MAX_LIMIT = 100_000;
 
@@ -17,7 +20,7 @@ public record PageRequest(int limit, int offset, RowSelection selection, Heading
     private static final int MAX_OFFSET = 100_000;
 
     PageRequest(int limit, int offset, RowSelection selection) {
-        this(limit, offset, selection, HeadingDetailLevel.FULL);
+        this(limit, offset, selection, HeadingDetailLevel.FULL, ReaderScope.EVERYTHING);
     }
 
     /** The names of the URL's parameters that it reads, and those. */
@@ -36,7 +39,13 @@ public record PageRequest(int limit, int offset, RowSelection selection, Heading
         if (offset > MAX_OFFSET) {
             throw new Problem(400, "offset: expected 0 to " + MAX_OFFSET + "; go further with the page's cursor");
         }
-        return new PageRequest(limitOf(call), (int) offset, RowSelection.of(call), HeadingDetailLevel.of(call));
+        return new PageRequest(
+                limitOf(call), (int) offset, RowSelection.of(call), HeadingDetailLevel.of(call), call.scope());
+    }
+
+    /** The same reader's request for the page at that cursor. */
+    PageRequest at(PageCursor cursor) {
+        return new PageRequest(limit, cursor.offset(), cursor.selection(), heading, scope);
     }
 
     public static int limitOf(HttpCall call) {

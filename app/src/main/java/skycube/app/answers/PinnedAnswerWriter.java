@@ -56,8 +56,9 @@ final class PinnedAnswerWriter {
      *
      * @param id null for any
      */
-    Optional<PinnedAnswers.Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
-        Optional<PinnedAnswers.Pin> pin = pins.pin(id, heading, rows).or(() -> makeRoomAndPin(id, heading, rows));
+    Optional<PinnedAnswers.Pin> pin(@Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
+        Optional<PinnedAnswers.Pin> pin =
+                pins.pin(id, suffix, heading, rows).or(() -> makeRoomAndPin(id, suffix, heading, rows));
         if (pin.isPresent()) {
             try (var _ = pins.hold(pin.get())) {
                 tryDisk(() -> pin.get().recoveryFile.writeTo(folder));
@@ -66,11 +67,12 @@ final class PinnedAnswerWriter {
         return pin;
     }
 
-    private Optional<PinnedAnswers.Pin> makeRoomAndPin(@Nullable String id, AnswerHeading heading, Rows rows) {
+    private Optional<PinnedAnswers.Pin> makeRoomAndPin(
+            @Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
         return inTurn(() -> {
-            Optional<PinnedAnswers.Pin> pin = pins.pin(id, heading, rows);
+            Optional<PinnedAnswers.Pin> pin = pins.pin(id, suffix, heading, rows);
             while (pin.isEmpty() && moveOldest()) {
-                pin = pins.pin(id, heading, rows);
+                pin = pins.pin(id, suffix, heading, rows);
             }
             return pin;
         });

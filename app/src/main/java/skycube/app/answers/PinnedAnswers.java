@@ -35,7 +35,11 @@ final class PinnedAnswers {
     }
 
     static final class Pin {
+        /** As its cursors name it. */
         final String id;
+        /** Its id and its reader's {@link PageCursor#keySuffixOf suffix}. */
+        final String key;
+
         final AnswerHeading heading;
         final PinnedRows rows;
         final PinRecoveryFile recoveryFile;
@@ -44,11 +48,12 @@ final class PinnedAnswers {
         private long expiresAt;
         private int holds;
 
-        private Pin(String id, AnswerHeading heading, Share share) {
+        private Pin(String id, String suffix, AnswerHeading heading, Share share) {
             this.id = id;
+            this.key = id + suffix;
             this.heading = heading;
             this.rows = share.rows;
-            this.recoveryFile = new PinRecoveryFile(id, heading, rows);
+            this.recoveryFile = new PinRecoveryFile(key, heading, rows);
             this.share = share;
         }
     }
@@ -68,7 +73,7 @@ final class PinnedAnswers {
     private final long budgetBytes;
     private final LongSupplier elapsed;
     /** Earliest expiry first. */
-    private final LinkedHashMap<String, Pin> byId = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Pin> byKey = new LinkedHashMap<>();
     /** By the identity of the rows as they came, which it does not keep alive. */
     private final Map<Rows, Share> shares = new WeakHashMap<>();
     /** Oldest first. */
@@ -90,25 +95,28 @@ final class PinnedAnswers {
      *
      * @param id null for any
      */
-    synchronized Optional<Pin> pin(@Nullable String id, AnswerHeading heading, Rows rows) {
+    synchronized Optional<Pin> pin(@Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
         dropExpired();
         Share share = Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows)));
         Optional<Pin> known = id != null
-                ? Optional.ofNullable(byId.get(id))
-                : share.pins.stream().filter(pin -> pin.heading.equals(heading)).findFirst();
+                ? Optional.ofNullable(byKey.get(id + suffix))
+                : share.pins.stream()
+                        .filter(pin -> pin.heading.equals(heading) && pin.key.equals(pin.id + suffix))
+                        .findFirst();
         return known.or(() -> admit(
-                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), heading, share), rows))
+                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), suffix, heading, share),
+                        rows))
                 .map(this::renew);
     }
 
     /** Finding a pin renews it, so that paging on is never refused. */
-    synchronized Optional<Pin> find(String id) {
+    synchronized Optional<Pin> find(String key) {
         dropExpired();
-        return Optional.ofNullable(byId.get(id)).map(this::renew);
+        return Optional.ofNullable(byKey.get(key)).map(this::renew);
     }
 
     synchronized Hold hold(Pin pin) {
-        find(pin.id).filter(pin::equals).orElseThrow(PinnedAnswers::gone).holds++;
+        find(pin.key).filter(pin::equals).orElseThrow(PinnedAnswers::gone).holds++;
         return () -> release(pin);
     }
 
@@ -169,13 +177,13 @@ final class PinnedAnswers {
 
     private Pin renew(Pin pin) {
         pin.expiresAt = elapsed.getAsLong() + HOLD_MILLIS;
-        byId.putLast(pin.id, pin);
+        byKey.putLast(pin.key, pin);
         return pin;
     }
 
     private void dropExpired() {
-        while (!byId.isEmpty() && byId.firstEntry().getValue().expiresAt < elapsed.getAsLong()) {
-            Pin pin = byId.pollFirstEntry().getValue();
+        while (!byKey.isEmpty() && byKey.firstEntry().getValue().expiresAt < elapsed.getAsLong()) {
+            Pin pin = byKey.pollFirstEntry().getValue();
             if (pin.holds > 0) {
                 renew(pin);
             } else {

@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import skycube.app.answers.RowScan.Bookmark;
 import skycube.app.answers.RowScan.Run;
 import skycube.app.http.Problem;
+import skycube.duckdb.SharedCapacity;
 import skycube.sql.DiskBlockRows;
 import skycube.sql.Plan;
 import skycube.sql.Row;
@@ -31,7 +31,7 @@ final class RowSelectionRunner {
     /** A pass over this many rows takes some milliseconds, and need not wait for the larger ones. */
     private static final int SMALL_ROWS = 20_000;
 
-    private static final int MAX_LARGE_SCANS = 2;
+    private static final int MAX_LARGE_SCANS = 3;
     private static final int MAX_SMALL_SCANS = 4;
     private static final int WAIT_SECONDS = 20;
     private static final int MAX_BOOKMARKED = 1_000;
@@ -39,8 +39,8 @@ final class RowSelectionRunner {
     private record Key(String pin, RowSelection selection) {}
 
     private final long runBytes;
-    private final Semaphore largeScans = new Semaphore(MAX_LARGE_SCANS, true);
-    private final Semaphore smallScans = new Semaphore(MAX_SMALL_SCANS, true);
+    private final SharedCapacity largeScans = new SharedCapacity(MAX_LARGE_SCANS);
+    private final SharedCapacity smallScans = new SharedCapacity(MAX_SMALL_SCANS);
     /** A slow reader holds only bookmarks. If its run has been dropped meanwhile, it is found again. */
     private final Cache<Bookmark, Run> runs;
 
@@ -58,7 +58,7 @@ final class RowSelectionRunner {
         volatile int matches = -1;
     }
 
-    /** @param runBytes the most that one run takes of the heap. Four are cached, and up to six more are being made. */
+    /** @param runBytes the most that one run takes of the heap. Four are cached, and up to seven more are being made. */
     RowSelectionRunner(long runBytes) {
         this.runBytes = runBytes;
         runs = Caffeine.newBuilder()
@@ -70,7 +70,7 @@ final class RowSelectionRunner {
     }
 
     /** @param pin the id of the pin that holds the rows, if one does. Its later pages go on where the earlier ended. */
-    Rows select(@Nullable String pin, Rows source, List<String> columns, RowSelection selection) {
+    Rows select(String owner, @Nullable String pin, Rows source, List<String> columns, RowSelection selection) {
         if (selection.equals(RowSelection.ALL)) {
             return source;
         }
@@ -78,16 +78,18 @@ final class RowSelectionRunner {
         Progress progress = pin == null
                 ? new Progress()
                 : requireNonNull(progressOfPins.get(new Key(pin, selection), _ -> new Progress()));
-        return new Selected(source, columns, selection, progress);
+        return new Selected(owner, source, columns, selection, progress);
     }
 
     private final class Selected implements DiskBlockRows {
+        private final String owner;
         private final Rows source;
         private final List<String> columns;
         private final RowSelection selection;
         private final Progress progress;
 
-        Selected(Rows source, List<String> columns, RowSelection selection, Progress progress) {
+        Selected(String owner, Rows source, List<String> columns, RowSelection selection, Progress progress) {
+            this.owner = owner;
             this.source = source;
             this.columns = columns;
             this.selection = selection;
@@ -133,19 +135,19 @@ final class RowSelectionRunner {
         }
 
         private Run scan(Bookmark from, int wanted) {
-            Semaphore places = source.count() > SMALL_ROWS ? largeScans : smallScans;
-            enter(places);
+            SharedCapacity places = source.count() > SMALL_ROWS ? largeScans : smallScans;
+            enter(places, owner);
             try {
                 return RowScan.of(source, columns, selection, from, wanted, runBytes);
             } finally {
-                places.release();
+                places.giveBack(owner, 1);
             }
         }
     }
 
-    private static void enter(Semaphore places) {
+    private static void enter(SharedCapacity places, String owner) {
         try {
-            if (places.tryAcquire(WAIT_SECONDS, TimeUnit.SECONDS)) {
+            if (places.awaitPlace(owner, TimeUnit.SECONDS.toMillis(WAIT_SECONDS), () -> false)) {
                 return;
             }
         } catch (InterruptedException _) {

@@ -130,18 +130,16 @@ final class Dispatcher extends Handler.Abstract {
     private void serve(Routes.Match match, Request request, Response response)
             throws IOException, InterruptedException {
         Routes.Route route = match.route();
-        var call = new HttpCall(
-                request,
-                response,
-                match.segments(),
-                () -> access.admit(request.getHeaders().get("Authorization"), route));
+        String authorization = request.getHeaders().get("Authorization");
+        var call = new HttpCall(request, response, match.segments(), () -> access.admit(authorization, route));
         if (route.access() == Routes.Access.PUBLIC) {
             LimitedConnection.of(request).chargeForUnread();
             handle(route, call);
             return;
         }
         TokenGrant grant = call.grant();
-        LimitedConnection.of(request).beginRequest(grant.owner(), call.bufferedBodyBytes());
+        LimitedConnection.of(request)
+                .beginRequest(grant.owner(), call.bufferedBodyBytes(), () -> call.isStillGrantedTo(grant.owner()));
         response.getHeaders().remove(HttpHeader.CONNECTION);
         if (grant.role() != TokenGrant.Role.INGEST) {
             Request.addCompletionListener(request, _ -> audit(grant, call, request, response.getStatus()));

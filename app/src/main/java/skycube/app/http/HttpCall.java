@@ -31,6 +31,7 @@ public final class HttpCall {
 
     private final Request request;
     private final Response response;
+    private final LimitedConnection connection;
     private final Map<String, String> segments;
     private final Supplier<TokenGrant> authorize;
     private @Nullable Fields parameters;
@@ -43,6 +44,7 @@ public final class HttpCall {
         this.response = response;
         this.segments = segments;
         this.authorize = authorize;
+        connection = LimitedConnection.of(request);
         peer = Request.getRemoteAddr(request);
     }
 
@@ -56,6 +58,15 @@ public final class HttpCall {
         return grant().owner();
     }
 
+    /** Any thread may call it. */
+    boolean isStillGrantedTo(String owner) {
+        try {
+            return bearer().equals(owner);
+        } catch (Problem _) {
+            return false;
+        }
+    }
+
     public ReaderScope scope() {
         return grant().scope();
     }
@@ -67,7 +78,7 @@ public final class HttpCall {
 
     /** Tells the port's {@link ReadPacer} that the log has just saved this request's batch. */
     public void noteReceipt() {
-        LimitedConnection.of(request).noteReceipt(Request.getContentBytesRead(request));
+        connection.noteReceipt(Request.getContentBytesRead(request));
     }
 
     boolean readsRecords() {
@@ -182,7 +193,7 @@ public final class HttpCall {
     }
 
     public void reply(int status, String contentType, byte[] body) throws IOException {
-        LimitedConnection.of(request).chargeForReply(body.length);
+        connection.chargeForReply(body.length);
         response.setStatus(status);
         replyHeader("Content-Type", contentType);
         Content.Sink.write(response, true, ByteBuffer.wrap(body));
@@ -192,7 +203,7 @@ public final class HttpCall {
     public boolean replyUnlessGone(String contentType, byte[] body) throws InterruptedException {
         if (hasHungUp()) {
             replyHeader("Content-Type", contentType);
-            return HungUpClientReply.send(LimitedConnection.of(request).getEndPoint(), response.getHeaders(), body);
+            return HungUpClientReply.send(connection.getEndPoint(), response.getHeaders(), body);
         }
         try {
             reply(200, contentType, body);
@@ -231,15 +242,16 @@ public final class HttpCall {
 
     /** Whether the client has stopped waiting for the reply. Ask only after reading the body, and before replying. */
     public boolean hasHungUp() {
-        int swallowed = LimitedConnection.of(request).readAhead();
+        int swallowed = connection.readAhead();
         if (swallowed > 0) {
             response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
         }
         return swallowed < 0;
     }
 
-    boolean isConnected() {
-        return LimitedConnection.of(request).isConnected();
+    /** Any thread may call it, also after the reply. */
+    public boolean isConnected() {
+        return connection.isConnected();
     }
 
     /** How much of the body {@link #json} may hold. A handler that reads more has a budget of its own. */

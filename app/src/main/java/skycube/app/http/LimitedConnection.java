@@ -6,6 +6,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpStatus;
@@ -21,7 +22,7 @@ import skycube.wire.ConnectionLimit;
 
 /**
  * One HTTP connection, which is always counted against one of its port's limits. It begins among the
- * <em>strangers</em>, which have shown no token. A request with a valid token moves it to the {@link RequestBudget},
+ * <em>strangers</em>, which have shown no token. A request with a valid token moves it to the port's requests,
  * and afterwards it waits for the next.
  *
  * <p>It extends an internal class of Jetty's, because Jetty has no setting for the number of header fields and no event
@@ -32,13 +33,15 @@ final class LimitedConnection extends HttpConnection {
     private static final int BYTES_PER_HEADER_BYTE = 4;
 
     /** @param bearer who made the request under way, or null if there is none with a valid token */
-    private record Phase(@Nullable String bearer, long deadline) {}
+    private record Phase(@Nullable String bearer, long deadline, BooleanSupplier isTokenValid) {}
 
     private final LimitedConnector port;
     private final EndPoint socket;
     private final String address;
     private final AtomicInteger longestHeader = new AtomicInteger();
-    private volatile Phase phase = new Phase(null, Long.MAX_VALUE);
+    private volatile Phase phase = new Phase(null, Long.MAX_VALUE, () -> true);
+    /** Whether the port's last sweep found the token refused. Only that sweep touches it. */
+    private boolean wasRefused;
     /** Only the thread that handles the request touches it. */
     private long requestBytes;
 
@@ -77,11 +80,11 @@ final class LimitedConnection extends HttpConnection {
     }
 
     /** Begins a request that has a valid token, or throws a 429. */
-    void beginRequest(String bearer, long bodyBytes) {
+    void beginRequest(String bearer, long bodyBytes, BooleanSupplier isTokenValid) {
         long bytes = ownBytes() + unreadBytes() + bodyBytes;
-        port.requests.take(bearer, bytes);
+        charge(bearer, bytes);
         requestBytes = bytes;
-        phase = new Phase(bearer, SystemClock.elapsed() + port.limits.bodyTime().toMillis());
+        phase = new Phase(bearer, SystemClock.elapsed() + port.limits.bodyTime().toMillis(), isTokenValid);
         leave();
     }
 
@@ -95,7 +98,7 @@ final class LimitedConnection extends HttpConnection {
         if (phase.bearer() == null) {
             raiseCost(ownBytes() + unreadBytes() + bytes);
         } else if (bytes > HttpLimits.CONNECTION_BYTES) {
-            port.requests.take(phase.bearer(), bytes);
+            charge(phase.bearer(), bytes);
             requestBytes += bytes;
         }
     }
@@ -117,6 +120,13 @@ final class LimitedConnection extends HttpConnection {
         Phase now = phase;
         return SystemClock.elapsed() > now.deadline()
                 && (now.bearer() == null || getEndPoint().isFillInterested());
+    }
+
+    /** Whether this sweep and the last have found the request's token refused. One alone may have met its file while it was being copied. */
+    boolean isRevoked() {
+        boolean before = wasRefused;
+        wasRefused = !phase.isTokenValid().getAsBoolean();
+        return before && wasRefused;
     }
 
     boolean isConnected() {
@@ -147,8 +157,16 @@ final class LimitedConnection extends HttpConnection {
         socket.close();
     }
 
+    private void charge(String bearer, long bytes) {
+        if (!port.requests.tryTake(bearer, bytes)) {
+            throw new Problem(
+                    429,
+                    "this token has as many requests under way as this node takes; close some, ask again, or ask another node");
+        }
+    }
+
     private void enter(ConnectionLimit<LimitedConnection> limit, Duration time) {
-        phase = new Phase(null, SystemClock.elapsed() + time.toMillis());
+        phase = new Phase(null, SystemClock.elapsed() + time.toMillis(), () -> true);
         limit.add(this, address, ownBytes());
         if (!isConnected()) {
             leave();

@@ -19,6 +19,7 @@ import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
+import skycube.duckdb.SharedCapacity;
 import skycube.wire.ConnectionLimit;
 
 /** Accepts HTTP/1.1 connections, and holds them to the {@link HttpLimits}. */
@@ -31,7 +32,9 @@ final class LimitedConnector extends ServerConnector {
     final HttpLimits limits;
     final ConnectionLimit<LimitedConnection> strangers;
     final ConnectionLimit<LimitedConnection> waiting;
-    final RequestBudget requests;
+    /** The memory of the requests that are under way with a valid token. */
+    final SharedCapacity requests;
+
     final ReadPacer pacer = new ReadPacer();
 
     /** @param tls null for plain HTTP */
@@ -40,7 +43,7 @@ final class LimitedConnector extends ServerConnector {
         this.limits = limits;
         strangers = new ConnectionLimit<>(bytesOf(limits.strangers()), LimitedConnection::drop);
         waiting = new ConnectionLimit<>(bytesOf(limits.waiting()), LimitedConnection::drop);
-        requests = new RequestBudget(bytesOf(limits.requests()));
+        requests = new SharedCapacity(bytesOf(limits.requests()));
         var http = new HttpConnectionFactory(settings) {
             @Override
             public Connection newConnection(Connector connector, EndPoint endPoint) {
@@ -72,14 +75,14 @@ final class LimitedConnector extends ServerConnector {
         sweep();
     }
 
-    /** Drops the connections that have run out of time. The scheduler stops with the server. */
+    /** Drops the connections that have run out of time, or whose token is revoked. The scheduler stops with the server. */
     private void sweep() {
         getScheduler().schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         for (EndPoint endPoint : getConnectedEndPoints()) {
             Connection connection = endPoint.getConnection() instanceof SslConnection tls
                     ? tls.getSslEndPoint().getConnection()
                     : endPoint.getConnection();
-            if (connection instanceof LimitedConnection limited && limited.isOverdue()) {
+            if (connection instanceof LimitedConnection limited && (limited.isOverdue() || limited.isRevoked())) {
                 limited.drop();
             }
         }

@@ -1,10 +1,10 @@
 package skycube.app.hub;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import skycube.app.answers.AnswerPages;
@@ -14,6 +14,7 @@ import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.app.http.SiteHeaderCheck;
 import skycube.cube.WindowSeries;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.outer.OneTimeQuestion;
@@ -28,13 +29,13 @@ final class AnswerHandlers {
     private static final long MAX_SCRAPE_LENGTH =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    private static final int MAX_LARGE_SCRAPES = 2;
+    private static final int MAX_LARGE_SCRAPES = 3;
     private static final int SCRAPE_WAIT_SECONDS = 5;
 
     private final HubCaller hubCaller;
     private final OuterSqlComponents sql;
     private final AnswerPages pages;
-    private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
+    private final SharedCapacity largeScrapes = new SharedCapacity(MAX_LARGE_SCRAPES);
 
     AnswerHandlers(HubCaller hubCaller, OuterSqlComponents sql, AnswerPages pages) {
         this.sql = sql;
@@ -61,7 +62,7 @@ final class AnswerHandlers {
                             : sql.standing()
                                     .answer(hub -> QueryHandlers.definition(hub, scope, name, id), start, after);
                 },
-                question -> answer(question, scope, () -> false));
+                question -> storedFinal(question, scope));
     }
 
     /**
@@ -100,7 +101,9 @@ final class AnswerHandlers {
 
     private void scrape(HttpCall call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {
         int places = Math.min(limit, answer.answer().rows().count()) > AnswerMetrics.PAGE_ROWS ? 1 : 0;
-        if (!largeScrapes.tryAcquire(places, SCRAPE_WAIT_SECONDS, TimeUnit.SECONDS)) {
+        String owner = call.bearer();
+        if (places > 0
+                && !largeScrapes.awaitPlace(owner, TimeUnit.SECONDS.toMillis(SCRAPE_WAIT_SECONDS), () -> false)) {
             throw new Problem(429, "this hub is busy with other large scrapes; ask again, or ask the other hub");
         }
         try {
@@ -108,7 +111,7 @@ final class AnswerHandlers {
             answer.report(limit, MAX_SCRAPE_LENGTH, metrics);
             metrics.writeTo(call.stream(Metrics.CONTENT_TYPE));
         } finally {
-            largeScrapes.release(places);
+            largeScrapes.giveBack(owner, places);
         }
     }
 
@@ -116,9 +119,13 @@ final class AnswerHandlers {
         SiteHeaderCheck.requireNone(call);
         ReaderScope scope = call.scope();
         pages.replyToLookBack(
-                call,
-                question -> answer(question, scope, call::hasHungUp),
-                question -> answer(question, scope, () -> false));
+                call, question -> answer(question, scope, call::hasHungUp), question -> storedFinal(question, scope));
+    }
+
+    /** The question is from the file of the reader's own cursor, and has the reader's condition already. */
+    private Answer storedFinal(OneTimeQuestion question, ReaderScope scope) throws InterruptedException {
+        return answer(
+                question, new ReaderScope(scope.owner(), Optional.empty(), List.of(), scope.quota()), () -> false);
     }
 
     private Answer answer(OneTimeQuestion question, ReaderScope scope, BooleanSupplier hasHungUp)

@@ -47,7 +47,7 @@ record PostgresPort(PostgresServer server) {
         Tokens tokens = node.tokens();
         QueryBackend.Login login = token -> tokens.grantOf(token)
                 .filter(grant -> grant.role() != TokenGrant.Role.INGEST)
-                .map(grant -> new PostgresQueryAdapter(sql, grant, audit));
+                .map(grant -> new QueryBackend.Access(grant.owner(), new PostgresQueryAdapter(sql, grant, audit)));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
                 Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -20,6 +19,7 @@ import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;
@@ -27,7 +27,7 @@ import skycube.wire.QueryDefinition;
 
 /** Serves the streams of answers, of one query or of many. */
 final class StreamHandlers {
-    /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
+    /** Streams get half of the room for requests, so a token that has its share can still ask for something else. */
     private static final int MAX_STREAMS =
             Math.min(16_000, HttpLimits.of(ProcessLimits.current()).requests() / 2);
 
@@ -50,8 +50,8 @@ final class StreamHandlers {
     private final HubCaller hubCaller;
     private final StandingAnswerService standing;
     private final AnswerPages pages;
-    private final Semaphore streams = new Semaphore(MAX_STREAMS);
-    private final Semaphore followed = new Semaphore(MAX_FOLLOWED);
+    private final SharedCapacity streams = new SharedCapacity(MAX_STREAMS);
+    private final SharedCapacity followed = new SharedCapacity(MAX_FOLLOWED);
     private final LongAdder slowReaders = new LongAdder();
 
     StreamHandlers(HubCaller hubCaller, StandingAnswerService standing, AnswerPages pages) {
@@ -89,7 +89,7 @@ final class StreamHandlers {
     }
 
     void report(Metrics metrics) {
-        metrics.gauge("skycube_streams", "Open streams of answers.", MAX_STREAMS - streams.availablePermits());
+        metrics.gauge("skycube_streams", "Open streams of answers.", streams.held());
         metrics.counter("skycube_slow_readers_total", "Streams cut off for falling behind.", slowReaders.sum());
     }
 
@@ -116,7 +116,8 @@ final class StreamHandlers {
                     request.selection().requireFits(standing.cutOf(one.query).names()));
         }
         String after = call.parameter("after");
-        enter(wanted.size());
+        String owner = request.scope().owner();
+        enter(owner, wanted.size());
         try {
             wanted.stream()
                     .gather(Gatherers.windowFixed(JOINING_AT_ONCE))
@@ -128,8 +129,8 @@ final class StreamHandlers {
                     .run(hubCaller::requireRunning);
         } finally {
             wanted.forEach(one -> one.source.unsent().close());
-            followed.release(wanted.size());
-            streams.release();
+            followed.giveBack(owner, wanted.size());
+            streams.giveBack(owner, 1);
         }
     }
 
@@ -150,13 +151,15 @@ final class StreamHandlers {
         });
     }
 
-    private void enter(int queries) {
-        if (streams.tryAcquire()) {
-            if (followed.tryAcquire(queries)) {
+    private void enter(String owner, int queries) {
+        if (streams.tryTake(owner, 1)) {
+            if (followed.tryTake(owner, queries)) {
                 return;
             }
-            streams.release();
+            streams.giveBack(owner, 1);
         }
-        throw new Problem(429, "this hub has as many streams under way as it takes; ask again, or ask the other hub");
+        throw new Problem(
+                429,
+                "this hub has as many streams under way as it takes from this token; ask again, or ask the other hub");
     }
 }

@@ -2,10 +2,10 @@ package skycube.app.site;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,6 +22,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.aggregate.RecordMatcher;
 import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.duckdb.SharedCapacity;
 import skycube.outer.ReaderScope;
 import skycube.site.CommittedRecords;
 import skycube.sql.Plan;
@@ -30,8 +31,8 @@ import skycube.wire.FleetSite;
 
 /** {@code GET /v1/records}: the saved records of a span, from which anyone can compute a final answer again. */
 final class ExportApi {
-    /** Each reads the disk and takes a core, which saving records needs more. */
-    private static final int MAX_EXPORTS = 4;
+    /** Each reads the disk and takes a core, which saving records needs more. One token may have four. */
+    private static final int MAX_EXPORTS = 6;
 
     private static final int WRITE_BYTES = 64 << 10;
 
@@ -39,7 +40,7 @@ final class ExportApi {
     private final Supplier<Schema> schema;
     private final CommittedRecords saved;
     private final ReadBarrier barrier;
-    private final Semaphore places = new Semaphore(MAX_EXPORTS);
+    private final SharedCapacity places = new SharedCapacity(MAX_EXPORTS);
 
     ExportApi(Supplier<FleetSite> member, Supplier<Schema> schema, CommittedRecords saved, ReadBarrier barrier) {
         this.member = member;
@@ -62,15 +63,17 @@ final class ExportApi {
         if (from > to) {
             throw new Problem(400, "from must not be after to");
         }
-        if (!places.tryAcquire()) {
-            throw new Problem(429, "this node runs " + MAX_EXPORTS + " exports at a time; try another");
+        String owner = call.bearer();
+        if (!places.tryTake(owner, 1)) {
+            throw new Problem(
+                    429, "this token has its share of this node's " + MAX_EXPORTS + " exports at a time; try another");
         }
         try {
             stream(call, from, to);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } finally {
-            places.release();
+            places.giveBack(owner, 1);
         }
     }
 
@@ -85,7 +88,12 @@ final class ExportApi {
         json.setRootValueSeparator(null);
         var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
         List<Column.Field> fields = schema.get().fields();
-        saved.scan(slices, mark.position(), batch -> write(batch, visible.apply(batch), fields, from, to, json));
+        saved.scan(slices, mark.position(), batch -> {
+            if (!call.isConnected()) { // No write would tell while no record meets the token's condition.
+                throw new UncheckedIOException(new EOFException("the client is gone"));
+            }
+            write(batch, visible.apply(batch), fields, from, to, json);
+        });
         requireKept(from); // Some may have expired meanwhile, and a part must not pass for the whole.
         json.flush();
     }

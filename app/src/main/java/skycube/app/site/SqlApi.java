@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -27,6 +26,7 @@ import skycube.cube.Span;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.LookupIndex;
 import skycube.outer.Lookups;
@@ -47,12 +47,12 @@ import skycube.wire.Catalog;
 import skycube.wire.FleetSite;
 
 /** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
-final class SqlApi implements PartAnswerSource {
+final class SqlApi {
     /** Each holds a whole result on the heap, which saving records needs more. */
     private static final int MAX_QUESTIONS = 4;
 
     private static final DuckDbPool.Limits OUTER_SQL =
-            new DuckDbPool.Limits(2, 256 << 20, DuckDbPool.Limits.resultBytes(16 << 20));
+            new DuckDbPool.Limits(3, 256 << 20, DuckDbPool.Limits.resultBytes(16 << 20));
 
     private final Function<ReaderScope, OneTimeSqlRunner> sql;
     private final Supplier<FleetSite> member;
@@ -60,7 +60,7 @@ final class SqlApi implements PartAnswerSource {
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
-    private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
+    private final SharedCapacity places = new SharedCapacity(MAX_QUESTIONS);
 
     SqlApi(
             Supplier<Schema> schema,
@@ -74,7 +74,11 @@ final class SqlApi implements PartAnswerSource {
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
         var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
         this.sql = scope -> new OneTimeSqlRunner(
-                schema.get(), children, quotas.limiting(this, scope), scope.lookupsOf(lookups.catalog()), scope);
+                schema.get(),
+                children,
+                quotas.limiting(new OwnCube(scope.owner()), scope),
+                scope.lookupsOf(lookups.catalog()),
+                scope);
         this.member = member;
         this.hubChecks = hubChecks;
         this.cube = cube;
@@ -86,43 +90,54 @@ final class SqlApi implements PartAnswerSource {
         SiteHeaderCheck.requireSite(call, member.get().name());
         pages.replyToLookBack(
                 call,
-                question ->
-                        sql.apply(call.scope()).answer(question, () -> false).answer());
+                question -> sql.apply(call.scope())
+                        .answer(question, () -> !call.isConnected())
+                        .answer());
     }
 
-    @Override
-    public long newestSealed() {
-        return PartAnswerSource.endOfQuestion(
-                barrier.appliedPosition()
-                        .mark()
-                        .map(AppliedPositionTracker.Mark::sealedBefore)
-                        .orElse(0L),
-                SystemClock.now().wall());
-    }
+    /** Answers the parts of one owner's questions. */
+    private final class OwnCube implements PartAnswerSource {
+        private final String owner;
 
-    @Override
-    public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
-            throws InterruptedException {
-        long deadline = SystemClock.elapsed() + timeoutMillis;
-        barrier.await(span.end(), timeoutMillis);
-        if (!places.tryAcquire(deadline - SystemClock.elapsed(), TimeUnit.MILLISECONDS)) {
-            throw new Problem(429, "this node is busy with other questions; try another");
+        OwnCube(String owner) {
+            this.owner = owner;
         }
-        try {
-            List<SpanSnapshotReader> looks = lookAtOnePosition(plans, span, deadline);
-            var answers = new ArrayList<Answer>();
-            for (Plan plan : plans) {
-                answers.add(compute(plan, looks.get(answers.size()), span, deadline));
+
+        @Override
+        public long newestSealed() {
+            return PartAnswerSource.endOfQuestion(
+                    barrier.appliedPosition()
+                            .mark()
+                            .map(AppliedPositionTracker.Mark::sealedBefore)
+                            .orElse(0L),
+                    SystemClock.now().wall());
+        }
+
+        @Override
+        public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
+                throws InterruptedException {
+            long deadline = SystemClock.elapsed() + timeoutMillis;
+            barrier.await(span.end(), timeoutMillis);
+            if (!places.awaitPlace(owner, deadline - SystemClock.elapsed(), isAbandoned)) {
+                throw new Problem(429, "this node is busy with other questions; try another");
             }
-            return answers;
-        } catch (TimeoutException _) {
-            throw new Problem(503, "the answer was not ready in time; give a longer \"timeout\", or a shorter span");
-        } catch (ExecutionException e) {
-            throw explain(e.getCause());
-        } catch (RecordsBehindException e) {
-            throw explain(e);
-        } finally {
-            places.release();
+            try {
+                List<SpanSnapshotReader> looks = lookAtOnePosition(plans, span, deadline);
+                var answers = new ArrayList<Answer>();
+                for (Plan plan : plans) {
+                    answers.add(compute(plan, looks.get(answers.size()), span, deadline));
+                }
+                return answers;
+            } catch (TimeoutException _) {
+                throw new Problem(
+                        503, "the answer was not ready in time; give a longer \"timeout\", or a shorter span");
+            } catch (ExecutionException e) {
+                throw explain(e.getCause());
+            } catch (RecordsBehindException e) {
+                throw explain(e);
+            } finally {
+                places.giveBack(owner, 1);
+            }
         }
     }
 

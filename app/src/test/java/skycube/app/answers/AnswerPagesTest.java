@@ -29,6 +29,8 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.outer.OneTimeQuestion;
+import skycube.outer.Quota;
+import skycube.outer.ReaderScope;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -226,6 +228,37 @@ class AnswerPagesTest {
             assertThat(text(restarted.next("q", cursor, PageRequest.first(4), source, store)))
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aTokenWithAConditionCanUseItsOwnCursorsAndNoOthers(@TempDir Path folder) throws Exception {
+        for (Answer answer : List.of(Answers.of(10), stored(7, 5_000, 42, List.of()))) {
+            var node = new AnswerPages(
+                    () -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+            for (PageRequest other : List.of(PageRequest.first(4), ofCustomer("rival"))) {
+                String cursor = json(node.first("q", answer, other).orElseThrow())
+                        .get("cursor")
+                        .asText();
+                AnswerPages.Source hidden = () -> {
+                    throw new Problem(404, "not this token's");
+                };
+
+                assertThat(json(node.next("q", cursor, other, hidden, _ -> hidden.get()))
+                                .get("rows"))
+                        .hasSize(4);
+                assertThatThrownBy(() -> node.next("q", cursor, ofCustomer("shop"), hidden, _ -> answer))
+                        .hasMessageContaining("gone");
+                var restarted = new AnswerPages(
+                        () -> Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+                assertThatThrownBy(() -> restarted.next("q", cursor, ofCustomer("shop"), hidden, _ -> answer))
+                        .hasMessageContaining("gone");
+            }
+        }
+    }
+
+    private static PageRequest ofCustomer(String owner) {
+        var scope = new ReaderScope(owner, Optional.of("status = 7"), List.of(), Quota.UNLIMITED);
+        return new PageRequest(4, 0, RowSelection.ALL, HeadingDetailLevel.FULL, scope);
     }
 
     @Test

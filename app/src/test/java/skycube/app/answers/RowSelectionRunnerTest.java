@@ -41,7 +41,7 @@ class RowSelectionRunnerTest {
                 .toList();
         var selection = new RowSelection(List.of("", "name", "n").get(seed % 3), seed % 2 == 0, seed > 6 ? "ab" : "");
         Rows selected = new RowSelectionRunner(10_000)
-                .select("pin", Answers.listing(rows.toArray(Row[]::new)), COLUMNS, selection);
+                .select("ada", "pin", Answers.listing(rows.toArray(Row[]::new)), COLUMNS, selection);
 
         var paged = new ArrayList<Row>();
         while (paged.size() < selected.count()) {
@@ -63,7 +63,8 @@ class RowSelectionRunnerTest {
         Rows rows = Answers.listing(
                 row("d", 8L), row("b", huge), bounded, row("z", huge.add(BigInteger.ONE)), row("e", null));
 
-        Rows sorted = new RowSelectionRunner(10_000).select(null, rows, COLUMNS, new RowSelection("n", true, ""));
+        Rows sorted =
+                new RowSelectionRunner(10_000).select("ada", null, rows, COLUMNS, new RowSelection("n", true, ""));
 
         assertThat(sorted.page(0, 10))
                 .extracting(RowSelectionRunnerTest::name)
@@ -76,10 +77,12 @@ class RowSelectionRunnerTest {
         var selections = new RowSelectionRunner(1 << 20);
         var largestFirst = new RowSelection("n", true, "");
 
-        List<Row> first =
-                selections.select("pin", rows, List.of("n"), largestFirst).page(0, 1_000);
-        List<Row> second =
-                selections.select("pin", rows, List.of("n"), largestFirst).page(1_000, 1_000);
+        List<Row> first = selections
+                .select("ada", "pin", rows, List.of("n"), largestFirst)
+                .page(0, 1_000);
+        List<Row> second = selections
+                .select("ada", "pin", rows, List.of("n"), largestFirst)
+                .page(1_000, 1_000);
 
         assertThat(first.getFirst().values()).containsExactly(new Row.Exact(1_999_999L));
         assertThat(second.getLast().values()).containsExactly(new Row.Exact(1_998_000L));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,6 +172,17 @@ class HttpLimitsTest {
         while (operator.get("/small").statusCode() != 200) {
             Thread.sleep(20);
         }
+    }
+
+    @Test
+    void revokingATokenEndsItsRequestsWhateverTheyWaitFor() throws Exception {
+        start(LONG);
+        Socket stream = send(withToken("GET /stream"));
+        assertThat(status(stream)).isEqualTo(200);
+
+        Files.delete(cluster.secrets().operatorToken());
+
+        awaitAtMostOpen(0, List.of(stream));
     }
 
     @Test

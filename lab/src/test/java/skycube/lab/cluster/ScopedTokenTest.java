@@ -130,6 +130,10 @@ class ScopedTokenTest {
         for (String sql : List.of(
                 LISTING, DISGUISED, "SELECT domain FROM requests WHERE status = 1 OR true ORDER BY domain LIMIT 9")) {
             assertThat(domains(ask(node, "/v1/sql", sql).body())).as(sql).isEqualTo(OWN);
+            String own = ask(node, "/v1/sql?limit=1", sql).body().get("cursor").asText();
+            assertThat(domains(ask(node, "/v1/sql?cursor=" + own, sql).body()))
+                    .as(sql)
+                    .containsExactly("b.mine");
         }
         assertThat(ask(node, "/v1/sql", "SELECT * FROM plans").status()).isEqualTo(400);
         String cursor =

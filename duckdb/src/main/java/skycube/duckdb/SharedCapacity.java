@@ -1,0 +1,95 @@
+package skycube.duckdb;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Divides something limited among the owners of tokens: child processes, sessions, exports or memory. One owner may hold three quarters
+ * of what the others leave, so there is room for the next, who may have the last place. Safe for any thread.
+ */
+public final class SharedCapacity {
+    private static final long POLL_MILLIS = 250;
+
+    private record Waiter(String owner, CountDownLatch served) {}
+
+    private final long capacity;
+    private final Map<String, Long> heldByOwner = new HashMap<>();
+    /** The oldest is first. One that has been given its place is removed. */
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    private long held;
+
+    public SharedCapacity(long capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Returns false if the owner has its share already. Only the first unit must fit, so that one thing of any size can be had. */
+    public synchronized boolean tryTake(String owner, long amount) {
+        long own = heldByOwner.getOrDefault(owner, 0L);
+        boolean fits = own == 0 ? held < capacity : own + 1 <= 3 * (capacity - held - 1);
+        if (fits) {
+            take(owner, amount);
+        }
+        return fits;
+    }
+
+    /** Counts what the owner gets in any case. */
+    public synchronized void take(String owner, long amount) {
+        heldByOwner.merge(owner, amount, Long::sum);
+        heldByOwner.remove(owner, 0L);
+        held += amount;
+    }
+
+    /** Takes one place, or returns false. Waiters are served in order, but one whose owner has its share holds up no other. */
+    public boolean awaitPlace(String owner, long timeoutMillis, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        long began = System.nanoTime();
+        var waiter = new Waiter(owner, new CountDownLatch(1));
+        synchronized (this) {
+            if (tryTake(owner, 1)) {
+                return true;
+            }
+            waiters.add(waiter);
+        }
+        try {
+            long left = timeoutMillis;
+            while (left > 0
+                    && !isAbandoned.getAsBoolean()
+                    && !waiter.served.await(Math.min(left, POLL_MILLIS), TimeUnit.MILLISECONDS)) {
+                left = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            if (endWait(waiter)) {
+                giveBack(owner, 1);
+            }
+            throw e;
+        }
+        return endWait(waiter);
+    }
+
+    public synchronized void giveBack(String owner, long amount) {
+        take(owner, -amount);
+        for (Iterator<Waiter> rest = waiters.iterator(); rest.hasNext() && held < capacity; ) {
+            Waiter waiter = rest.next();
+            if (tryTake(waiter.owner, 1)) {
+                rest.remove();
+                waiter.served.countDown();
+            }
+        }
+    }
+
+    public synchronized long held() {
+        return held;
+    }
+
+    /** Returns whether the waiter has been given a place. */
+    private synchronized boolean endWait(Waiter waiter) {
+        return !waiters.remove(waiter);
+    }
+}
