@@ -16,7 +16,7 @@ final class JsonFormat implements LineFormat {
         if (!line.startsWith("{")) {
             return ParsedLine.Misfit.ofLayout("the line is not a JSON object, as --format json needs");
         }
-        return line.contains("\"ts\"")
+        return TimeMember.NAMES.stream().anyMatch(name -> line.contains('"' + name + '"'))
                 ? new ParsedLine.Request(text)
                 : ParsedLine.Misfit.ofLayout(
                         "the line has no \"ts\". If nginx wrote it, give its layout as --log-format");

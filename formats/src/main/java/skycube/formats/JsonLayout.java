@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 
 /** A JSON object, perhaps after syslog's prefix. A nested member's name has dots, as in {@code request.host}. An array stands for its first element. */
 final class JsonLayout implements LineLayout {
-    private static final JsonFactory JSON = JsonFactory.builder()
+    static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(

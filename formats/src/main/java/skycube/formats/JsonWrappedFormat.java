@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 
 /** Each line is a JSON object that has the server's own line in one member, as log agents and Docker wrap it. */
@@ -30,6 +31,18 @@ final class JsonWrappedFormat implements LineFormat {
     @Override
     public Set<String> fields() {
         return Set.of(member);
+    }
+
+    @Override
+    public List<String> headers() {
+        return content.headers().stream()
+                .map(header -> Json.object().put(member, header).toString())
+                .toList();
+    }
+
+    @Override
+    public LineFormat fresh() {
+        return new JsonWrappedFormat(member, content.fresh());
     }
 
     @Override

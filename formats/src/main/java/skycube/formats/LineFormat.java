@@ -1,9 +1,11 @@
 package skycube.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -11,8 +13,6 @@ import java.util.regex.Pattern;
 /** Turns a line of a log into a record, the line of JSON that a site takes. */
 public interface LineFormat {
     LineFormat JSON = new JsonFormat();
-
-    Pattern TIME = Pattern.compile("\"ts\"\\s*:([^,}]+)");
 
     Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\\d{10}|\"[^\".]*\")\\s*");
 
@@ -49,6 +49,26 @@ public interface LineFormat {
         return Duration.ZERO;
     }
 
+    /**
+     * Header lines that make another reader of this format name the columns as this one does now. It is empty for a format
+     * whose lines never depend on earlier ones.
+     */
+    default List<String> headers() {
+        return List.of();
+    }
+
+    /** A reader of this format that has seen no header, and shares none with this one. */
+    default LineFormat fresh() {
+        return this;
+    }
+
+    /** A reader of this format that has seen just these {@link #headers}. */
+    default LineFormat after(List<String> headers) {
+        LineFormat reader = fresh();
+        headers.forEach(header -> reader.parse(header.getBytes(UTF_8)));
+        return reader;
+    }
+
     default ParsedLine parse(byte[] line) {
         byte[] text = LineBoundaries.textOf(line);
         if (LineBoundaries.isBlank(text)) {
@@ -69,12 +89,13 @@ public interface LineFormat {
 
     /** Whether a site might save the line. It saves none without a time, such as a header or a blank line. */
     default boolean hasRecord(byte[] line) {
-        return recordOf(line).contains("\"ts\"");
+        return parse(line) instanceof ParsedLine.Request;
     }
 
     /** The text of the line's time, if it has one. */
     default Optional<String> timeOf(byte[] line) {
-        return TIME.matcher(recordOf(line)).results().findFirst().map(found -> found.group(1));
+        String record = recordOf(line);
+        return TimeMember.in(record).map(time -> record.substring(time.start(), time.end()));
     }
 
     default Optional<Long> millisOfLine(byte[] line) {
@@ -83,13 +104,16 @@ public interface LineFormat {
 
     /** What equal requests have in common. */
     default String withoutTime(byte[] line) {
-        return TIME.matcher(recordOf(line)).replaceFirst("");
+        String record = recordOf(line);
+        return TimeMember.in(record)
+                .map(time -> record.substring(0, time.start()) + record.substring(time.end()))
+                .orElse(record);
     }
 
     /** Whether the line is a whole record as it stands, with or without a line feed. */
     default boolean isWholeRecord(byte[] line) {
         try {
-            return Json.MAPPER.readTree(recordOf(line)).has("ts");
+            return TimeMember.NAMES.stream().anyMatch(Json.MAPPER.readTree(recordOf(line))::has);
         } catch (IOException _) {
             return false;
         }

@@ -1,5 +1,6 @@
 package skycube.formats;
 
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,16 @@ interface LineLayout {
 
     /** Whether a line can have a field of that name. */
     boolean has(String name);
+
+    /** See {@link LineFormat#headers}. */
+    default List<String> headers() {
+        return List.of();
+    }
+
+    /** See {@link LineFormat#fresh}. */
+    default LineLayout fresh() {
+        return this;
+    }
 
     /**
      * Gives the line's fields to the mapping, or says why it has none.

@@ -3,6 +3,7 @@ package skycube.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,6 +18,16 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
     @Override
     public Set<String> fields() {
         return mapping.fields();
+    }
+
+    @Override
+    public List<String> headers() {
+        return layout.headers();
+    }
+
+    @Override
+    public LineFormat fresh() {
+        return new MappedFormat(description, layout.fresh(), skip, mapping, delay);
     }
 
     @Override

@@ -2,18 +2,32 @@ package skycube.formats;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
 /** W3C's extended format. A line's fields have the names of the latest {@code #Fields} line that names as many. */
 final class W3cExtendedLayout implements LineLayout {
     private static final String HEADER = "#Fields:";
 
-    private final Map<Integer, List<String>> namesByCount = new ConcurrentHashMap<>();
+    private final Map<Integer, List<String>> namesByCount = new ConcurrentSkipListMap<>();
+    private final String usualNames;
 
     /** @param usualNames they hold until a header says otherwise */
     W3cExtendedLayout(String usualNames) {
+        this.usualNames = usualNames;
         learn(usualNames);
+    }
+
+    @Override
+    public List<String> headers() {
+        return namesByCount.values().stream()
+                .map(names -> HEADER + " " + String.join(" ", names))
+                .toList();
+    }
+
+    @Override
+    public LineLayout fresh() {
+        return new W3cExtendedLayout(usualNames);
     }
 
     @Override
@@ -24,7 +38,7 @@ final class W3cExtendedLayout implements LineLayout {
     @Override
     public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
         if (line.startsWith(HEADER)) {
-            learn(line.substring(HEADER.length()));
+            learn(Escapes.NONE.undo(line.substring(HEADER.length())));
         }
         if (line.startsWith("#")) {
             return new ParsedLine.NoRequest();
