@@ -4,43 +4,59 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.formats.LineBoundaries;
 import skycube.shipper.refusal.ShipperStopException;
 
 /** Keeps a {@link PartitionFeed} for each partition that the group has given this member, and fetches their records. */
 final class AssignedPartitions implements ConsumerRebalanceListener {
     private static final Logger LOG = LoggerFactory.getLogger(AssignedPartitions.class);
 
-    /** The partitions share it. Each holds about four times its share, while one batch is sent and the next is fetched. */
-    private static final long ALL_BATCHES_BYTES = 32 << 20;
+    /**
+     * What the records of all partitions may take, fetched or being sent. A batch takes about four times its size while it
+     * is converted, and Kafka's client holds up to twice {@link #FETCH_BYTES} more.
+     */
+    private static final long BUDGET_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-    private static final long MIN_BATCH_BYTES = 64 << 10;
+    /** What all brokers together may send at once, before it is decompressed. */
+    static final long FETCH_BYTES = BUDGET_BYTES / 4;
+
+    /** Only their number bounds what one poll decompresses, so it is small, and the budget is checked after each. */
+    static final int RECORDS_PER_POLL = 100;
+
+    private static final int POLLS_PER_TURN = 100;
     private static final Duration POLL = Duration.ofMillis(10);
-    private static final Duration END_OFFSETS_TIMEOUT = Duration.ofSeconds(1);
 
     private final Consumer<byte[], byte[]> consumer;
-    private final Function<TopicPartition, PartitionSender> senders;
-    private final Map<TopicPartition, PartitionFeed> feeds = new HashMap<>();
-    private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
+    private final Owner owner;
+    private final Map<TopicPartition, PartitionFeed> feeds = new LinkedHashMap<>();
     private boolean isMember;
 
-    AssignedPartitions(Consumer<byte[], byte[]> consumer, Function<TopicPartition, PartitionSender> senders) {
+    interface Owner {
+        PartitionFeed feedFor(TopicPartition partition, @Nullable OffsetAndMetadata committed);
+
+        /** These feeds are about to be dropped, and may still commit. */
+        void finishBatches(List<PartitionFeed> leaving);
+    }
+
+    AssignedPartitions(Consumer<byte[], byte[]> consumer, Owner owner) {
         this.consumer = consumer;
-        this.senders = senders;
+        this.owner = owner;
     }
 
     @Override
@@ -52,16 +68,19 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        owner.finishBatches(
+                partitions.stream().filter(feeds::containsKey).map(this::feedOf).toList());
+        onPartitionsLost(partitions);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
         isMember = false;
         drop(partitions);
     }
 
     Map<TopicPartition, PartitionFeed> feeds() {
         return feeds;
-    }
-
-    long batchBytes() {
-        return Math.clamp(ALL_BATCHES_BYTES / Math.max(1, feeds.size()), MIN_BATCH_BYTES, LineBoundaries.BATCH_BYTES);
     }
 
     /** Those that are still assigned begin again at what the group has committed. */
@@ -73,43 +92,59 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
         }
     }
 
+    /**
+     * All partitions are paused together. Kafka's client keeps what it has fetched for a paused one, so pausing each by
+     * itself would let the memory grow with their number.
+     */
     void fetch() {
         adoptNewPartitions();
-        long batchBytes = batchBytes();
         consumer.pause(consumer.assignment());
-        consumer.resume(feeds.entrySet().stream()
-                .filter(feed -> feed.getValue().wantsRecords(batchBytes))
-                .map(Map.Entry::getKey)
-                .toList());
+        consumer.resume(partitionsToFetch().toList());
         try {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-            records.nextOffsets()
-                    .forEach((partition, next) ->
-                            feedOf(partition).onFetched(records.records(partition), next.offset()));
+            boolean hasMore = poll(POLL);
+            for (int polls = 1; hasMore && polls < POLLS_PER_TURN && hasRoom(); polls++) {
+                hasMore = poll(Duration.ZERO);
+            }
+        } catch (LogTruncationException e) {
+            var lost = e.offsetOutOfRangePartitions().entrySet().iterator().next();
+            throw new ShipperStopException(StopReasons.recordsLost(
+                    lost.getKey(),
+                    e.divergentOffsets().get(lost.getKey()) instanceof OffsetAndMetadata first
+                            ? "from the offset " + first.offset()
+                            : "before the offset " + lost.getValue()));
         } catch (OffsetOutOfRangeException e) {
             e.offsetOutOfRangePartitions().forEach(this::passDeletedRecords);
         }
     }
 
-    /** Tells the feeds where their partitions end now, from which they learn when they have caught up. */
-    void noteEnds() {
-        long millis = System.currentTimeMillis();
-        try {
-            consumer.endOffsets(feeds.keySet(), END_OFFSETS_TIMEOUT).forEach((partition, end) -> {
-                feedOf(partition).onEnd(end, millis);
-                firstEnds.putIfAbsent(partition, end);
-            });
-        } catch (TimeoutException e) {
-            LOG.debug("A partition has no leader, so the leases of idle partitions stand still", e);
-        }
+    /** Whether it has a feed for each partition that the group has given it. */
+    boolean isSettled() {
+        return isMember && feeds.keySet().containsAll(consumer.assignment());
     }
 
-    /** Whether all that each partition had when this member first looked is done with. */
-    boolean hasReachedFirstEnds() {
-        return isMember
-                && consumer.assignment().stream()
-                        .allMatch(partition -> feeds.get(partition) instanceof PartitionFeed feed
-                                && feed.progress().done() >= firstEnds.getOrDefault(partition, Long.MAX_VALUE));
+    Stream<TopicPartition> those(Predicate<PartitionFeed> condition) {
+        return feeds.keySet().stream().filter(partition -> condition.test(feedOf(partition)));
+    }
+
+    /** If nothing but parts of batches fills the budget, one of them must be completed. */
+    private Stream<TopicPartition> partitionsToFetch() {
+        if (hasRoom()) {
+            return those(PartitionFeed::takesRecords);
+        }
+        boolean isStuck = feeds.values().stream()
+                .allMatch(feed -> feed.heldBytes() == 0 || feed.isAtRest() || feed.awaitsRestOfBatch());
+        return those(PartitionFeed::awaitsRestOfBatch).limit(isStuck ? 1 : 0);
+    }
+
+    private boolean hasRoom() {
+        return feeds.values().stream().mapToLong(PartitionFeed::heldBytes).sum() < BUDGET_BYTES;
+    }
+
+    private boolean poll(Duration timeout) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+        records.nextOffsets()
+                .forEach((partition, next) -> feedOf(partition).onFetched(records.records(partition), next));
+        return !records.nextOffsets().isEmpty();
     }
 
     private PartitionFeed feedOf(TopicPartition partition) {
@@ -124,11 +159,7 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
         }
         Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(added);
         for (TopicPartition partition : added) {
-            PartitionSender sender = senders.apply(partition);
-            Progress progress = committed.get(partition) instanceof OffsetAndMetadata stored
-                    ? Progress.of(stored, sender.site())
-                    : Progress.at(0, Progress.UNREAD);
-            feeds.put(partition, new PartitionFeed(sender, progress, offset -> consumer.seek(partition, offset)));
+            feeds.put(partition, owner.feedFor(partition, committed.get(partition)));
         }
         LOG.info("Reading {}", feeds.keySet());
     }
@@ -136,13 +167,10 @@ final class AssignedPartitions implements ConsumerRebalanceListener {
     private void passDeletedRecords(TopicPartition partition, long wanted) {
         long beginning = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
         if (wanted >= beginning) {
-            throw new ShipperStopException(
-                    ("Kafka has lost records of %s before the offset %d, and gives their offsets to others."
-                                    + " Go on under a new --group")
-                            .formatted(partition, wanted));
+            throw new ShipperStopException(StopReasons.recordsLost(partition, "before the offset " + wanted));
         }
         LOG.error("Kafka deleted the offsets {} to {} of {} before they were read", wanted, beginning, partition);
         consumer.seek(partition, beginning);
-        feedOf(partition).onFetched(List.of(), beginning);
+        feedOf(partition).onDeletedBefore(beginning);
     }
 }

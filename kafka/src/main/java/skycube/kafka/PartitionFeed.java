@@ -1,14 +1,18 @@
 package skycube.kafka;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.LongConsumer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import skycube.kafka.PartitionSender.Outcome;
+import skycube.shipper.refusal.ShipperStopException;
 
 /**
  * One partition on its way to the site. A batch is cut, then committed, and only then sent. One request is under way at a
@@ -20,22 +24,31 @@ final class PartitionFeed {
 
     private static final long NOT_RESUMED = -1;
 
-    /** The partition ended at that offset at that time. */
-    private record End(long offset, long millis) {}
+    /** A site forgets a note that is days old. */
+    private static final long NOTE_NANOS = TimeUnit.HOURS.toNanos(1);
 
     private final PartitionSender sender;
-    private final LongConsumer seek;
+    private final Consumer<OffsetAndMetadata> seek;
+    private final PartitionEnds ends = new PartitionEnds();
     private RecordBuffer buffer = new RecordBuffer(NOT_RESUMED);
     private Progress progress;
     private Progress committed;
     private List<RejectedRecord> rejected = List.of();
     private @Nullable Future<Outcome> request;
-    private End awaitedEnd = new End(0, 0);
-    private long caughtUpMillis;
-    private long toldMillis;
+    private @Nullable ShipperStopException obstacle;
+    private boolean isObstacleConfirmed;
 
-    /** @param seek makes the consumer fetch from that offset */
-    PartitionFeed(PartitionSender sender, Progress committed, LongConsumer seek) {
+    /** The size of the last batch, until its records are no longer needed. */
+    private long sentBytes;
+
+    private long deletedBefore;
+    private long toldMillis;
+    private long toldNote;
+    private long notedNanos;
+    private long movedNanos = System.nanoTime();
+
+    /** @param seek makes the consumer fetch from that position */
+    PartitionFeed(PartitionSender sender, Progress committed, Consumer<OffsetAndMetadata> seek) {
         this.sender = sender;
         this.seek = seek;
         this.committed = committed;
@@ -52,19 +65,48 @@ final class PartitionFeed {
         return rejected;
     }
 
-    boolean wantsRecords(long batchBytes) {
-        return buffer.start() != NOT_RESUMED && (buffer.bytes() < batchBytes || buffer.end() < progress.batchEnd());
+    /**
+     * Why the source must stop. A member that was paused may only have been overtaken by its successor. So this counts
+     * once Kafka has taken another commit, which it does only from the partition's present owner.
+     */
+    Optional<ShipperStopException> obstacle() {
+        return Optional.ofNullable(obstacle).filter(_ -> isObstacleConfirmed);
     }
 
-    void onFetched(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
-        buffer.add(records, nextOffset);
+    boolean takesRecords() {
+        return buffer.start() != NOT_RESUMED && obstacle == null;
     }
 
-    /** It waits for one end at a time, or a busy partition would never reach any. */
+    /** Whether it has to send a batch again of which it has not fetched all. */
+    boolean awaitsRestOfBatch() {
+        return takesRecords() && buffer.end() < progress.batchEnd();
+    }
+
+    boolean hasSentThrough(long millis) {
+        return toldMillis >= millis;
+    }
+
+    long heldBytes() {
+        return buffer.bytes() + sentBytes;
+    }
+
+    /** For how long it has had nothing to tell the site, not even a later time. */
+    Duration standstill() {
+        return Duration.ofNanos(request == null ? System.nanoTime() - movedNanos : 0);
+    }
+
+    void onFetched(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next) {
+        buffer.add(records, next);
+    }
+
+    void onDeletedBefore(long offset) {
+        deletedBefore = offset;
+        buffer.add(List.of(), new OffsetAndMetadata(offset));
+    }
+
+    /** The partition ended at that offset at that time. */
     void onEnd(long offset, long millis) {
-        if (caughtUpAt(progress.batchEnd()) == awaitedEnd.millis) {
-            awaitedEnd = new End(offset, millis);
-        }
+        ends.add(offset, millis);
     }
 
     /** Takes the outcome of its request, if that has just ended. */
@@ -81,52 +123,60 @@ final class PartitionFeed {
         request = null;
         progress = outcome.progress();
         rejected = outcome.rejected();
+        obstacle = outcome.obstacle();
+        sentBytes = rejected.isEmpty() ? 0 : sentBytes;
+        movedNanos = System.nanoTime();
         if (buffer.start() != progress.done()) {
             buffer = new RecordBuffer(progress.done());
-            seek.accept(progress.done());
+            seek.accept(progress.position());
         }
         return Optional.of(outcome);
     }
 
     /** @param isDue whether a batch that is not full is to go too */
     void cutBatch(long batchBytes, boolean isDue) {
-        if (request == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
+        if (request == null && obstacle == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
             progress = progress.withBatchTo(buffer.endOfBatch(batchBytes));
         }
     }
 
     boolean needsCommit() {
-        return !progress.equals(committed);
+        return !progress.equals(committed) || (obstacle != null && !isObstacleConfirmed);
     }
 
     void onCommitted() {
         committed = progress;
         rejected = List.of();
+        sentBytes = 0;
+        isObstacleConfirmed = obstacle != null;
     }
 
-    /** Sends the committed batch once all of it is fetched, or else renews the lease if that is due. */
+    /** Sends the committed batch once all of it is fetched. Without one it tells the site its progress, or renews the lease. */
     void send() {
-        if (request != null || needsCommit() || buffer.end() < progress.batchEnd()) {
+        if (request != null || obstacle != null || needsCommit() || awaitsRestOfBatch()) {
             return;
         }
         Progress sent = progress;
-        long millis = caughtUpAt(sent.batchEnd());
+        long millis = ends.caughtUpAt(sent.batchEnd());
         if (sent.hasBatch()) {
-            var records = buffer.takeBefore(sent.batchEnd());
-            request = begin(() -> sender.send(sent, records, millis));
-        } else if (millis - toldMillis >= RENEWAL_MILLIS) {
+            RecordBuffer.Taken taken = buffer.takeBefore(sent.batchEnd());
+            boolean isWhole = sent.done() >= deletedBefore;
+            sentBytes = taken.bytes();
+            toldMillis = millis;
+            request = begin(() -> sender.send(sent, taken, millis, isWhole));
+        } else if (!isNoted() || System.nanoTime() - notedNanos > NOTE_NANOS) {
+            toldNote = ProgressAtSite.noteOf(sent);
+            notedNanos = System.nanoTime();
+            request = begin(() -> sender.note(sent));
+        } else if (Math.abs(millis - toldMillis) >= RENEWAL_MILLIS) {
+            toldMillis = millis;
             request = begin(() -> sender.renewLease(sent, millis));
         }
-        toldMillis = request == null ? toldMillis : millis;
     }
 
-    /** Whether nothing is under way, and the group knows it. */
+    /** Whether nothing is under way that could be finished, and both the group and the site know it. */
     boolean isAtRest() {
-        return request == null && !progress.hasBatch() && !needsCommit();
-    }
-
-    void endLease() throws InterruptedException {
-        sender.endLease();
+        return request == null && !needsCommit() && (obstacle != null || isNoted());
     }
 
     /** Its batch may still be saved. Whoever has the partition next sends that batch again. */
@@ -136,10 +186,8 @@ final class PartitionFeed {
         }
     }
 
-    /** The latest time at which the partition is known to have had no record from that offset on. */
-    private long caughtUpAt(long offset) {
-        caughtUpMillis = offset >= awaitedEnd.offset ? awaitedEnd.millis : caughtUpMillis;
-        return caughtUpMillis;
+    private boolean isNoted() {
+        return toldNote == ProgressAtSite.noteOf(progress);
     }
 
     private static Future<Outcome> begin(Callable<Outcome> call) {

@@ -2,7 +2,8 @@ package skycube.kafka;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,16 +13,13 @@ import skycube.shipper.accounting.BodyWriter;
 import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.BatchVerdict;
-import skycube.shipper.delivery.LeaseChange;
+import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.refusal.ShipperStopException;
 
 /** Makes one partition's requests to the site. Each call blocks for as long as the site is away. For one thread at a time. */
-record PartitionSender(String producer, String site, LineFormat format, RetryingSender sender) {
+final class PartitionSender {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSender.class);
-
-    /** Several servers write to a partition, so the earliest of this many last records says how far a batch has got. */
-    private static final int TIMED_RECORDS = 16;
 
     private static final long OUT_OF_SERVICE_MILLIS = 5_000;
 
@@ -34,49 +32,89 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
         Outcome(Progress progress) {
             this(progress, 0, List.of(), null);
         }
+
+        static Outcome refusal(Progress progress, String why) {
+            return new Outcome(progress, 0, List.of(), new ShipperStopException(why));
+        }
+    }
+
+    /** What Kafka has of the partition's past. It is needed only where the group's offset does not say enough. */
+    interface History {
+        /** See {@link RejectedTopic#keptTo}. */
+        long rejectedTo();
+
+        void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader);
+    }
+
+    private final String producer;
+    private final String site;
+    private final LineFormat format;
+    private final RetryingSender sender;
+    private final History history;
+    private final PartitionLease lease;
+    private final SiteCounter note;
+
+    PartitionSender(String producer, String site, LineFormat format, RetryingSender sender, History history) {
+        this.producer = producer;
+        this.site = site;
+        this.format = format;
+        this.sender = sender;
+        this.history = history;
+        lease = new PartitionLease(producer, format.delay(), sender);
+        note = new SiteCounter(producer + "-progress", sender);
     }
 
     /** Takes the lease, and finds where to go on. */
     Outcome resume(Progress committed) throws InterruptedException {
-        if (committed.hasBatch() && !committed.site().equals(site)) {
-            throw new ShipperStopException(
-                    ("--to names the site %s, but the group's last batch went to %s, which may have saved it. Run once more"
-                                    + " with the nodes of %2$s. If that site is gone, set the group's offsets with Kafka's own tools")
-                            .formatted(site, committed.site()));
+        if (committed.isFromMember() && !committed.site().equals(site)) {
+            if (committed.hasBatch()) {
+                return Outcome.refusal(committed, StopReasons.batchAtOtherSite(site, committed.site()));
+            }
+            LOG.warn(
+                    "The group has moved from {} to {}. Unless --once has run there, its lease holds the finals until you run `skycube lease end {} {}`",
+                    committed.site(),
+                    site,
+                    committed.site(),
+                    producer);
         }
-        Progress progress = committed.resumedAt(site, sender.newestSequence(producer, site));
-        return renewLease(progress, 0);
+        var atSite = new ProgressAtSite(sender.newestSequence(producer, site).orElse(0), note.read());
+        if (!(atSite.reconcile(committed, site, history::rejectedTo).orElse(null) instanceof Progress progress)) {
+            return Outcome.refusal(committed, StopReasons.siteIsAhead(producer, committed));
+        }
+        lease.renew(progress, LeaseTime.UNKNOWN);
+        return new Outcome(PartitionHeaders.completed(progress, format, history));
+    }
+
+    /** Tells the site what the group has committed. */
+    Outcome note(Progress progress) throws InterruptedException {
+        lease.learnFrom(note.raiseTo(ProgressAtSite.noteOf(progress)));
+        return new Outcome(progress);
     }
 
     /** @param caughtUpMillis a time at which the partition had no record beyond that progress, or 0 */
     Outcome renewLease(Progress progress, long caughtUpMillis) throws InterruptedException {
-        sender.changeLease(new LeaseChange(producer, progress.done() + 1, sentThrough(caughtUpMillis)), true);
+        lease.renew(progress, caughtUpMillis);
         return new Outcome(progress);
     }
 
-    void endLease() throws InterruptedException {
-        sender.changeLease(LeaseChange.ending(producer), true);
-    }
-
-    /** @param caughtUpMillis a time at which the partition had no record beyond this batch, or 0 */
-    Outcome send(Progress progress, List<ConsumerRecord<byte[], byte[]>> records, long caughtUpMillis)
+    /**
+     * @param caughtUpMillis a time at which the partition had no record beyond this batch, or 0
+     * @param isWhole false if Kafka has deleted some of the batch's records
+     */
+    Outcome send(Progress progress, RecordBuffer.Taken taken, long caughtUpMillis, boolean isWhole)
             throws InterruptedException {
-        var body = new BodyWriter();
-        records.forEach(record -> body.add(format.parse(lineOf(record))));
-        var batch = new Batch(
-                producer,
-                progress.batchEnd(),
-                site,
-                body.compress(),
-                sentThrough(Math.max(caughtUpMillis, timeReachedBy(records))));
-        Progress after = Progress.at(progress.batchEnd(), site);
+        note(progress);
+        LineFormat reader = format.after(progress.headers());
+        Batch batch = batchOf(progress, taken.records(), reader, caughtUpMillis);
+        var after = new Progress(
+                progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), PartitionHeaders.of(reader));
         try {
             return switch (deliverOnceInService(batch)) {
                 case BatchVerdict.Receipt receipt ->
-                    new Outcome(after, records.size(), rejectedAmong(records, batch, receipt), null);
+                    new Outcome(after, taken.records().size(), rejectedAmong(taken.records(), batch, receipt), null);
                 case BatchVerdict.OutOfService(String detail, boolean _) ->
                     new Outcome(
-                            Progress.at(progress.done(), site),
+                            progress.withBatchTo(progress.done()),
                             0,
                             List.of(),
                             new ShipperStopException(ShipperStopException.By.SITE, detail));
@@ -84,14 +122,22 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
                     throw new ShipperStopException("--to names nodes of both " + site + " and " + name);
             };
         } catch (RetryingSender.SequenceConflict conflict) {
-            LOG.warn(
-                    "The offsets {} to {} of {} were saved by another member, or under another format."
-                            + " In the second case, those that it rejected are not kept",
-                    progress.done(),
-                    progress.batchEnd(),
-                    producer);
-            return new Outcome(Progress.at(Math.max(conflict.newest(), after.done()), site));
+            if (conflict.newest() != progress.batchEnd()) {
+                return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
+            }
+            return isWhole
+                    ? Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress))
+                    : new Outcome(after);
         }
+    }
+
+    private Batch batchOf(
+            Progress progress, List<ConsumerRecord<byte[], byte[]>> records, LineFormat reader, long caughtUpMillis) {
+        var body = new BodyWriter();
+        records.forEach(record -> body.add(reader.parse(lineOf(record))));
+        LineFormat timeReader = format.after(progress.headers());
+        Stream<Long> times = records.stream().flatMap(record -> timeReader.millisOfLine(lineOf(record)).stream());
+        return new Batch(producer, progress.batchEnd(), site, body.compress(), lease.claim(caughtUpMillis, times));
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
@@ -104,19 +150,7 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
         return verdict;
     }
 
-    private OptionalLong sentThrough(long millis) {
-        return OptionalLong.of(millis - format.delay().toMillis());
-    }
-
-    private long timeReachedBy(List<ConsumerRecord<byte[], byte[]>> records) {
-        return records.reversed().stream()
-                .limit(TIMED_RECORDS)
-                .flatMap(record -> format.millisOfLine(lineOf(record)).stream())
-                .min(Long::compare)
-                .orElse(0L);
-    }
-
-    private static List<RejectedRecord> rejectedAmong(
+    private List<RejectedRecord> rejectedAmong(
             List<ConsumerRecord<byte[], byte[]>> records, Batch batch, BatchVerdict.Receipt receipt) {
         var rejected = new ArrayList<RejectedRecord>();
         if (receipt.rejectedCount() > 0 || receipt.hasUncounted()) {
@@ -124,7 +158,7 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
             for (int index = 0; index < records.size(); index++) {
                 ReceiptLineOutcomes.Fate fate = fates.of(index + 1);
                 if (fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT) {
-                    rejected.add(new RejectedRecord(records.get(index), fate.reason()));
+                    rejected.add(new RejectedRecord(records.get(index), producer, fate.reason()));
                 }
             }
         }
@@ -132,7 +166,7 @@ record PartitionSender(String producer, String site, LineFormat format, Retrying
     }
 
     /** A record is one request, even if its JSON is spread over several lines. A tombstone is none. */
-    private static byte[] lineOf(ConsumerRecord<byte[], byte[]> record) {
+    static byte[] lineOf(ConsumerRecord<byte[], byte[]> record) {
         byte[] line = record.value() == null ? new byte[0] : record.value().clone();
         for (int at = 0; at < line.length; at++) {
             if (line[at] == '\n' || line[at] == '\r') {

@@ -1,36 +1,74 @@
 package skycube.kafka;
 
-import java.util.OptionalLong;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far a partition has got. It is stored as the group's offset, with the metadata {@code skycube BATCH_END SITE}.
+ * How far a partition has got. It is stored as the group's offset, with the metadata {@code skycube BATCH_END SITE}. The
+ * topic's id, the epoch and each header follow that, each after a tab. Release 0.2.0 stored none of those three.
  *
  * @param done all records before this offset are saved, or are in the topic of rejected records
  * @param batchEnd the records from {@code done} to here are a batch that the site may have saved
- * @param site where they were sent; {@link #UNREAD} if the group has only been given a place to start
+ * @param site where they were sent, or {@link #UNREAD} or {@link #SET_BY_HAND}
+ * @param epoch the leader epoch of the record before {@code done}, by which a broker tells whether it has lost that record
+ * @param headers what {@link PartitionHeaders} knows of the lines before {@code done}
  */
-record Progress(long done, long batchEnd, String site) {
+record Progress(long done, long batchEnd, String site, int epoch, List<String> headers) {
+    /** The group has only been given a place to start. */
     static final String UNREAD = "?";
 
-    private static final Pattern METADATA = Pattern.compile("skycube (\\d{1,18}) (.+)");
+    /** One of Kafka's own tools has set the offset. */
+    static final String SET_BY_HAND = "";
 
-    /** Kafka's own tools set an offset without metadata. */
-    static Progress of(OffsetAndMetadata stored, String presentSite) {
+    static final int NO_EPOCH = -1;
+
+    private static final Pattern METADATA =
+            Pattern.compile("skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?:\t(.+))?)?", Pattern.DOTALL);
+
+    /** An offset into an earlier topic of the same name counts as none. */
+    static Progress of(@Nullable OffsetAndMetadata stored, String topicId) {
+        if (stored == null) {
+            return at(0, UNREAD);
+        }
         Matcher words = METADATA.matcher(stored.metadata());
-        return words.matches()
-                ? new Progress(stored.offset(), Long.parseLong(words.group(1)), words.group(2))
-                : at(stored.offset(), presentSite);
+        if (!words.matches()) {
+            return at(stored.offset(), SET_BY_HAND);
+        }
+        if (words.group(3) instanceof String id && !id.equals(topicId)) {
+            return at(0, UNREAD);
+        }
+        return new Progress(
+                stored.offset(),
+                Long.parseLong(words.group(1)),
+                words.group(2),
+                words.group(4) instanceof String epoch ? Integer.parseInt(epoch) : NO_EPOCH,
+                words.group(5) instanceof String headers ? List.of(headers.split("\t", -1)) : List.of());
     }
 
     static Progress at(long offset, String site) {
-        return new Progress(offset, offset, site);
+        return new Progress(offset, offset, site, NO_EPOCH, List.of());
     }
 
-    OffsetAndMetadata toOffset() {
-        return new OffsetAndMetadata(done, "skycube " + batchEnd + " " + site);
+    OffsetAndMetadata toOffset(String topicId) {
+        var metadata = new StringBuilder("skycube " + batchEnd + " " + site);
+        if (isFromMember()) {
+            metadata.append('\t').append(topicId).append('\t').append(epoch);
+            headers.forEach(header -> metadata.append('\t').append(header));
+        }
+        return new OffsetAndMetadata(done, metadata.toString());
+    }
+
+    /** Where to fetch from. */
+    OffsetAndMetadata position() {
+        return new OffsetAndMetadata(done, Optional.of(epoch).filter(known -> known != NO_EPOCH), "");
+    }
+
+    boolean isFromMember() {
+        return !site.equals(UNREAD) && !site.equals(SET_BY_HAND);
     }
 
     boolean hasBatch() {
@@ -38,18 +76,14 @@ record Progress(long done, long batchEnd, String site) {
     }
 
     Progress withBatchTo(long end) {
-        return new Progress(done, end, site);
+        return new Progress(done, end, site, epoch, headers);
     }
 
-    /**
-     * Where to go on. The site knows better than a group whose offsets were deleted or set back.
-     *
-     * @param savedTo the end of the newest batch that the site has
-     */
-    Progress resumedAt(String presentSite, OptionalLong savedTo) {
-        long saved = savedTo.orElse(batchEnd);
-        return saved != batchEnd && (saved > done || site.equals(UNREAD))
-                ? at(saved, presentSite)
-                : new Progress(done, batchEnd, presentSite);
+    Progress withSite(String other) {
+        return new Progress(done, batchEnd, other, epoch, headers);
+    }
+
+    Progress withHeaders(List<String> others) {
+        return new Progress(done, batchEnd, site, epoch, others);
     }
 }

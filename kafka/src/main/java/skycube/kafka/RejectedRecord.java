@@ -2,18 +2,67 @@ package skycube.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
 
-/** A record that does not count, because it does not fit the format or the site has rejected it. */
-record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String reason) {
+/**
+ * A record that does not count, because it does not fit the format or the site has rejected it.
+ *
+ * @param producer its partition's name at the site, which also tells the group and the topic's id
+ */
+record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, String reason) {
+    static final int BEGINNING_BYTES = 1_000;
+
+    private static final String ORIGIN = "skycube-origin";
+    private static final String PRODUCER = "skycube-producer";
+    private static final Pattern OFFSET = Pattern.compile("@(\\d{1,18})$");
+
+    record Source(String producer, long offset) {}
+
+    /** Where a record of the rejected topic came from. */
+    static Optional<Source> sourceOf(ConsumerRecord<byte[], byte[]> copy) {
+        Matcher offset = OFFSET.matcher(headerOf(copy, ORIGIN));
+        return offset.find()
+                ? Optional.of(new Source(headerOf(copy, PRODUCER), Long.parseLong(offset.group(1))))
+                : Optional.empty();
+    }
+
     String origin() {
         return record.topic() + "-" + record.partition() + "@" + record.offset();
     }
 
+    int bytes() {
+        return record.serializedKeySize() + record.serializedValueSize();
+    }
+
     ProducerRecord<byte[], byte[]> copyFor(String topic) {
-        var copy = new ProducerRecord<>(topic, record.key(), record.value());
-        copy.headers().add("skycube-origin", origin().getBytes(UTF_8)).add("skycube-reason", reason.getBytes(UTF_8));
+        return withHeaders(new ProducerRecord<>(topic, record.key(), record.value()));
+    }
+
+    /** For a record that is too large for the topic. Its value is empty, since a cut one could pass for a whole line. */
+    ProducerRecord<byte[], byte[]> referenceFor(String topic) {
+        var reference = withHeaders(new ProducerRecord<>(topic, new byte[0]));
+        byte[] line = PartitionSender.lineOf(record);
+        reference.headers().add("skycube-beginning", Arrays.copyOf(line, Math.min(line.length, BEGINNING_BYTES)));
+        return reference;
+    }
+
+    private ProducerRecord<byte[], byte[]> withHeaders(ProducerRecord<byte[], byte[]> copy) {
+        copy.headers()
+                .add(ORIGIN, origin().getBytes(UTF_8))
+                .add("skycube-reason", reason.getBytes(UTF_8))
+                .add(PRODUCER, producer.getBytes(UTF_8));
         return copy;
+    }
+
+    private static String headerOf(ConsumerRecord<byte[], byte[]> copy, String name) {
+        return copy.headers().lastHeader(name) instanceof Header header && header.value() != null
+                ? new String(header.value(), UTF_8)
+                : "";
     }
 }

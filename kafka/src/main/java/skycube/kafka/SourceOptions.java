@@ -25,6 +25,21 @@ public record SourceOptions(
         END
     }
 
+    /** What every consumer needs. */
+    static Map<String, Object> readingFrom(String offsetReset) {
+        return Map.of(
+                "group.protocol",
+                "classic",
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                offsetReset,
+                "allow.auto.create.topics",
+                false,
+                "isolation.level",
+                "read_committed");
+    }
+
     /** The operator's settings replace the defaults, but not those on which exactly-once rests. */
     Map<String, Object> settings(Map<String, Object> defaults, Map<String, Object> required) {
         var all = new HashMap<>(defaults);

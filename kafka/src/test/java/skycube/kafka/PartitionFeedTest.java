@@ -6,10 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.RetryingSender;
@@ -17,10 +24,13 @@ import skycube.shipper.delivery.RetryingSender;
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
 class PartitionFeedTest {
-    private static final long FIRST_MILLIS = 1_799_000_000_000L;
+    private static final long FIRST_MILLIS = 1_699_000_000_000L;
+    private static final RetryingSender.Reply RECEIPT = new RetryingSender.Reply(200, "{\"rejected_count\":0}", 0);
 
     private final List<Batch> sent = new ArrayList<>();
-    private RetryingSender.Reply reply = new RetryingSender.Reply(200, "{\"rejected_count\":0}", 0);
+    private final List<ConsumerRecord<byte[], byte[]>> earlierRecords = new ArrayList<>();
+    private RetryingSender.Reply reply = RECEIPT;
+    private LineFormat format = LineFormat.JSON;
 
     @Test
     void aBatchIsSentOnlyOnceItsEndIsCommitted() throws InterruptedException {
@@ -37,10 +47,10 @@ class PartitionFeedTest {
 
     @Test
     void aPredecessorsBatchIsSentAgainWithNeitherFewerNorMoreRecords() throws InterruptedException {
-        PartitionFeed feed = resumed(new Progress(10, 14, "fra"));
+        PartitionFeed feed = resumed(Progress.at(10, "fra").withBatchTo(14));
         fetch(feed, 10, 12);
         feed.send();
-        assertThat(feed.wantsRecords(1)).isTrue();
+        assertThat(feed.awaitsRestOfBatch()).isTrue();
         fetch(feed, 12, 20);
         feed.cutBatch(Long.MAX_VALUE, true);
 
@@ -67,7 +77,7 @@ class PartitionFeedTest {
 
     @Test
     void aBatchThatARetiredSiteTurnsAwayIsFreeToGoToAnother() throws InterruptedException {
-        PartitionFeed feed = resumed(new Progress(0, 3, "fra"));
+        PartitionFeed feed = resumed(Progress.at(0, "fra").withBatchTo(3));
         fetch(feed, 0, 3);
         reply = new RetryingSender.Reply(503, "{\"out_of_service\":\"retired\"}", 0);
 
@@ -76,15 +86,78 @@ class PartitionFeedTest {
         assertThat(feed.progress()).isEqualTo(Progress.at(0, "fra"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-1_000, 3_600_000})
+    void aServerWhoseClockIsAheadDoesNotMoveTheLeaseOverTheBacklogOfOthers(long aheadOfNowMillis)
+            throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        PartitionFeed feed = resumed(Progress.at(0, "fra"));
+        feed.onEnd(100, nowMillis);
+
+        Batch batch = sendNext(feed, "{\"ts\":" + (nowMillis + aheadOfNowMillis) + "}");
+
+        assertThat(batch.sentThroughMillis().orElseThrow()).isLessThan(nowMillis - 300_000);
+    }
+
+    @Test
+    void aBatchThatWasSavedInAnotherFormatStopsThePartitionsOwnerAndIsNotPassed() throws InterruptedException {
+        Progress open = Progress.at(0, "fra").withBatchTo(3);
+        PartitionFeed feed = resumed(open);
+        fetch(feed, 0, 3);
+        reply = new RetryingSender.Reply(409, "{\"newest_sequence\":3}", 0);
+
+        commitAndSend(feed);
+        assertThat(feed.obstacle()).as("before Kafka has confirmed the owner").isEmpty();
+        assertThat(feed.needsCommit()).isTrue();
+        feed.onCommitted();
+
+        assertThat(feed.obstacle()).isPresent();
+        assertThat(feed.progress()).isEqualTo(open);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorNamesTheColumnsByAHeaderThatItsPredecessorRead(boolean isSetByHand) throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        sendNext(first, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem");
+        OffsetAndMetadata stored =
+                isSetByHand ? new OffsetAndMetadata(1) : first.progress().toOffset("id");
+
+        Batch batch = sendNext(resumed(Progress.of(stored, "id")), "2023-11-04\t17:00:00\t200\t512\ta.b\t/x");
+
+        assertThat(new String(Zstd.decompress(batch.body()), UTF_8)).contains("\"bytes\":512");
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         RetryingSender.Destination site = batch -> {
             sent.add(batch);
-            return reply;
+            return batch.sequence() == 0 ? RECEIPT : reply;
         };
-        var sender = new PartitionSender("edge-0", "fra", LineFormat.JSON, new RetryingSender(List.of(site), _ -> {}));
+        var history = new PartitionSender.History() {
+            @Override
+            public long rejectedTo() {
+                return 0;
+            }
+
+            @Override
+            public void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
+                earlierRecords.subList((int) from, (int) to).forEach(reader);
+            }
+        };
+        var sender = new PartitionSender(
+                "edge-0", "fra", format.fresh(), new RetryingSender(List.of(site), _ -> {}), history);
         var feed = new PartitionFeed(sender, committed, _ -> {});
         awaitOutcome(feed);
         return feed;
+    }
+
+    private Batch sendNext(PartitionFeed feed, String line) throws InterruptedException {
+        long offset = feed.progress().done();
+        earlierRecords.add(new ConsumerRecord<>("edge", 0, offset, null, line.getBytes(UTF_8)));
+        feed.onFetched(List.of(earlierRecords.getLast()), new OffsetAndMetadata(offset + 1));
+        feed.cutBatch(Long.MAX_VALUE, true);
+        return commitAndSend(feed);
     }
 
     private Batch commitAndSend(PartitionFeed feed) throws InterruptedException {
@@ -102,7 +175,7 @@ class PartitionFeedTest {
 
     private static void fetch(PartitionFeed feed, long from, long to) {
         feed.onFetched(
-                LongStream.range(from, to).mapToObj(PartitionFeedTest::recordAt).toList(), to);
+                LongStream.range(from, to).mapToObj(PartitionFeedTest::recordAt).toList(), new OffsetAndMetadata(to));
     }
 
     private static ConsumerRecord<byte[], byte[]> recordAt(long offset) {

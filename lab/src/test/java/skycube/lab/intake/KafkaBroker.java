@@ -89,10 +89,21 @@ final class KafkaBroker implements AutoCloseable {
         return admin;
     }
 
-    void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {
-        admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
-                .all()
+    /** Returns once the broker, too, has heard of it. */
+    void createTopic(String name, int partitions) throws ExecutionException, IOException, InterruptedException {
+        Uuid id = admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+                .topicId(name)
                 .get();
+        Wait.until(
+                "the topic",
+                Duration.ofMinutes(2),
+                () -> admin.describeTopics(List.of(name))
+                        .allTopicNames()
+                        .toCompletionStage()
+                        .handle((found, _) ->
+                                found != null && found.get(name).topicId().equals(id))
+                        .toCompletableFuture()
+                        .join());
     }
 
     KafkaProducer<String, String> producer() {
@@ -100,6 +111,28 @@ final class KafkaBroker implements AutoCloseable {
                 Map.of("bootstrap.servers", address, "compression.type", "snappy", "batch.size", 128 << 10),
                 new StringSerializer(),
                 new StringSerializer());
+    }
+
+    KafkaProducer<String, String> transactionalProducer() {
+        var producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "transactional.id", "writer", "transaction.timeout.ms", 600_000),
+                new StringSerializer(),
+                new StringSerializer());
+        producer.initTransactions();
+        return producer;
+    }
+
+    /** Kafka refuses that until the sessions of dead members have ended. */
+    void deleteGroup(String group) throws IOException, InterruptedException {
+        Wait.until(
+                "the group's deletion",
+                Duration.ofMinutes(2),
+                () -> admin.deleteConsumerGroups(List.of(group))
+                        .all()
+                        .toCompletionStage()
+                        .handle((_, failure) -> failure == null)
+                        .toCompletableFuture()
+                        .join());
     }
 
     /** Waits until the group has just so many members, each with a partition. */
@@ -123,11 +156,13 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     /** The committed values of a topic with one partition. A killed member's transaction hides all later ones, so this waits until that is aborted. */
-    List<String> valuesOf(String topic) throws ExecutionException, InterruptedException {
+    List<String> valuesOf(String topic) {
         var only = new TopicPartition(topic, 0);
         long end = admin.listOffsets(Map.of(only, OffsetSpec.latest()))
                 .partitionResult(only)
-                .get()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
                 .offset();
         Map<String, Object> settings = Map.of("bootstrap.servers", address, "isolation.level", "read_committed");
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,7 +60,7 @@ class KafkaSourceTest {
     void eachRecordIsSavedOnceInItsOwnWindowOrKeptOnceThroughCrashesPausesAndRebalances() throws Exception {
         broker.createTopic("edge", 4);
         var isWriting = new AtomicBoolean(true);
-        var traffic = new FutureTask<>(() -> writeWhile(isWriting));
+        var traffic = new FutureTask<>(() -> writeWhile("edge", 4, isWriting));
         try (var survivor = consume("edge")) {
             try (var victim = consume("edge")) {
                 broker.awaitMembers("skycube-edge", 2);
@@ -135,6 +139,132 @@ class KafkaSourceTest {
         assertThat(broker.valuesOf("secure.rejected")).containsExactly("garbage");
     }
 
+    @Test
+    void aRunningMemberReadsAllOfATopicThatIsMadeAnewAndMakesItsRejectedTopicAgain() throws Exception {
+        broker.createTopic("anew", 1);
+        write("anew", 0, 0, 10);
+        try (var member = consume("anew", "--start=beginning")) {
+            Wait.until("the old topic's records", PATIENCE, () -> saved("anew").size() == 10);
+            broker.admin().deleteTopics(List.of("anew", "anew.rejected")).all().get();
+            broker.createTopic("anew", 1);
+            write("anew", 0, 10, 40);
+            writeValue("anew", "garbage");
+            Wait.until(
+                    "the new topic's last record",
+                    PATIENCE,
+                    () -> numbersOf(saved("anew")).contains(39));
+            terminate(member);
+        }
+        assertThat(exitCodeOf("anew", "--once")).isIn(0, 2); // The garbage may be all that is left for it.
+
+        assertThat(numbersOf(saved("anew")))
+                .isEqualTo(IntStream.range(0, 40).boxed().toList());
+        assertThat(broker.valuesOf("anew.rejected")).containsExactly("garbage");
+        assertThat(leases()).isZero();
+    }
+
+    @Test
+    void aGroupThatIsDeletedAfterAKillLosesNeitherAQuietPartitionsRecordsNorRejectedOnes() throws Exception {
+        broker.createTopic("deleted", 2);
+        write("deleted", 1, 100, 105);
+        try (var victim = consume("deleted", "--start=end")) {
+            Wait.until("the leases", PATIENCE, () -> leases() == 2);
+            writeValue("deleted", "early garbage");
+            long writtenMillis = System.currentTimeMillis();
+            Wait.until("renewals", PATIENCE, () -> leastSentThrough() > writtenMillis);
+            try (var producer = broker.transactionalProducer()) {
+                producer.beginTransaction();
+                var _ = producer.send(new ProducerRecord<>("deleted", 0, null, "late garbage"));
+                var _ = producer.send(new ProducerRecord<>("deleted", 0, null, line("deleted", 0)));
+                producer.commitTransaction();
+                killWithBatchesInDoubt(victim);
+            }
+        }
+        broker.deleteGroup("skycube-deleted");
+        write("deleted", 0, 1, 5);
+        write("deleted", 1, 5, 10);
+
+        assertThat(exitCodeOf("deleted", "--start=end", "--once")).isZero();
+
+        assertThat(numbersOf(saved("deleted")))
+                .isEqualTo(IntStream.range(0, 10).boxed().toList());
+        assertThat(broker.valuesOf("deleted.rejected")).containsExactly("early garbage", "late garbage");
+    }
+
+    @Test
+    void neitherTheLeaseNorOnceGetsPastRecordsBehindAnOpenTransaction() throws Exception {
+        broker.createTopic("open", 2);
+        try (var producer = broker.transactionalProducer()) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("open", 0, null, "aborted")).get();
+            long beforeMillis = System.currentTimeMillis();
+            write("open", 0, 0, 10);
+            try (var member = consume("open", "--start=beginning", "--once")) {
+                Wait.until(
+                        "the other partition's lease",
+                        PATIENCE,
+                        () -> sentThrough().anyMatch(millis -> millis > beforeMillis));
+                assertThat(leastSentThrough()).isLessThan(beforeMillis);
+
+                producer.abortTransaction();
+                assertThat(member.exitCode()).isZero();
+            }
+        }
+        assertThat(saved("open")).hasSize(10);
+    }
+
+    @Test
+    void aRebalanceHandsAPartitionToAMemberWithAnotherFormatWithoutALoss() throws Exception {
+        broker.createTopic("rolling", 2);
+        var isWriting = new AtomicBoolean(true);
+        var traffic = new FutureTask<>(() -> writeWhile("rolling", 2, isWriting));
+        try (var old = consume("rolling")) {
+            broker.awaitMembers("skycube-rolling", 1);
+            Thread.ofVirtual().start(traffic);
+            Wait.until("records", PATIENCE, () -> !saved("rolling").isEmpty());
+            try (var changed = consume("rolling", "--format=envoy")) {
+                broker.awaitMembers("skycube-rolling", 2);
+                Wait.until(
+                        "the other format's work",
+                        PATIENCE,
+                        () -> broker.valuesOf("rolling.rejected").stream().anyMatch(value -> value.contains("status")));
+                isWriting.set(false);
+                int written = traffic.get();
+                Wait.until(
+                        "every record",
+                        PATIENCE,
+                        () -> saved("rolling").size()
+                                        + broker.valuesOf("rolling.rejected").size()
+                                == written);
+                terminate(changed);
+            }
+            terminate(old);
+        } finally {
+            isWriting.set(false);
+        }
+        assertThat(exitCodeOf("rolling", "--once")).isZero();
+    }
+
+    @Test
+    void aCompressedBacklogOfTwiceTheHeapIsWorkedOffPastABadRecordThatTheRejectedTopicCannotTake() throws Exception {
+        broker.createTopic("backlog", 32);
+        var small = new NewTopic("backlog.rejected", 1, (short) 1).configs(Map.of("max.message.bytes", "20000"));
+        broker.admin().createTopics(List.of(small)).all().get();
+        writeValue("backlog", new BigInteger(400_000, new Random(1)).toString(32));
+        String padding = "{\"padding\":\"" + "x".repeat(20_000) + "\",";
+        try (var producer = broker.producer()) {
+            for (int number = 0; number < 32 * 400; number++) {
+                var _ = producer.send(new ProducerRecord<>(
+                        "backlog", number / 400, null, line("backlog", number).replace("{", padding)));
+            }
+        }
+
+        assertThat(exitCodeOf("backlog", "--start=beginning", "--once")).isZero();
+
+        assertThat(saved("backlog")).hasSize(32 * 400);
+        assertThat(broker.valuesOf("backlog.rejected")).containsExactly("");
+    }
+
     /** Returns the exit code, and then the output. */
     private static String consumeSecurely(String password, String trust) throws Exception {
         Path home = Files.createTempDirectory(folder, "member");
@@ -163,13 +293,14 @@ class KafkaSourceTest {
         return number % 500 == 499;
     }
 
-    private static int writeWhile(AtomicBoolean isWriting) throws InterruptedException {
+    private static int writeWhile(String topic, int partitions, AtomicBoolean isWriting) throws InterruptedException {
         try (var producer = broker.producer()) {
             int number = 0;
             for (; isWriting.get(); number++) {
-                String line = line("edge", number);
+                String line = line(topic, number);
                 String bad = number % 1_000 == 499 ? "garbage " + number : line.replace("status", "code");
-                var _ = producer.send(new ProducerRecord<>("edge", number / 7 % 4, null, isBad(number) ? bad : line));
+                var _ = producer.send(
+                        new ProducerRecord<>(topic, number / 7 % partitions, null, isBad(number) ? bad : line));
                 Thread.sleep(1);
             }
             return number;
@@ -182,6 +313,17 @@ class KafkaSourceTest {
                 var _ = producer.send(new ProducerRecord<>(topic, partition, null, line(topic, number)));
             }
         }
+    }
+
+    private static void writeValue(String topic, String value) throws Exception {
+        try (var producer = broker.producer()) {
+            producer.send(new ProducerRecord<>(topic, 0, null, value)).get();
+        }
+    }
+
+    private static void terminate(Program member) throws IOException, InterruptedException {
+        member.signal("TERM");
+        assertThat(exitCodeOf(member)).isIn(0, 143);
     }
 
     private static String line(String domain, int number) {
@@ -216,13 +358,22 @@ class KafkaSourceTest {
         return Program.sendingTo(cluster, settings.resolveSibling("."), command);
     }
 
-    private static int leases() throws IOException, InterruptedException {
+    private static long leases() throws IOException, InterruptedException {
+        return sentThrough().count();
+    }
+
+    private static long leastSentThrough() throws IOException, InterruptedException {
+        return sentThrough().min().orElseThrow();
+    }
+
+    private static LongStream sentThrough() throws IOException, InterruptedException {
         return cluster.clients()
                 .nodesOf("s0")
                 .getFirst()
                 .read("/v1/leases")
                 .path("leases")
-                .size();
+                .valueStream()
+                .mapToLong(lease -> lease.path("sent_through").asLong());
     }
 
     private static List<Integer> numbersOf(List<JsonNode> records) {
