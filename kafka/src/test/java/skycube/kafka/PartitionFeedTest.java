@@ -67,8 +67,7 @@ class PartitionFeedTest {
 
         fetch(feed, 0, 99);
         feed.cutBatch(Long.MAX_VALUE, true);
-        assertThat(commitAndSend(feed).sentThroughMillis().orElseThrow())
-                .isBetween(FIRST_MILLIS + 50, FIRST_MILLIS + 99);
+        assertThat(commitAndSend(feed).sentThroughMillis().orElseThrow()).isEqualTo(FIRST_MILLIS);
 
         fetch(feed, 99, 100);
         feed.cutBatch(Long.MAX_VALUE, true);

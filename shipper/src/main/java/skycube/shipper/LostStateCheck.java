@@ -34,6 +34,7 @@ record LostStateCheck(
             checkpoint.marksToAsk().clear();
             checkpoint.save();
         }
+        logs.adaptToFormat(marks -> readAhead.during(() -> fingerprints.setAtAnySite(marks)));
     }
 
     /** Returns the marks that the site has. The others are struck off on the way, so a restart does not begin anew. */

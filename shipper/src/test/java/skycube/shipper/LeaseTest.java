@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +43,7 @@ class LeaseTest extends TimedLogFixture {
     private static final String REJECTED = "{\"ts\":1,\"skycube_unfit\":\"the site rejects this record\"}\n";
 
     private final List<Long> claims = new ArrayList<>();
+    private final List<Long> claimsOfUnsentLines = new CopyOnWriteArrayList<>();
     private int requests;
 
     @ParameterizedTest
@@ -60,12 +64,7 @@ class LeaseTest extends TimedLogFixture {
         if (isFromBacklog) {
             spoolAll();
         }
-        site.onLease = () -> site.leases.values().forEach(claim -> {
-            claims.add(claim);
-            var saved = new HashSet<>(site.saved);
-            assertThat(written.stream().filter(line -> !saved.contains(line)))
-                    .allMatch(line -> Long.parseLong(line.substring(6, 19)) >= claim);
-        });
+        checkEachClaim();
 
         ship();
 
@@ -296,6 +295,72 @@ class LeaseTest extends TimedLogFixture {
         ship();
 
         assertThat(Collections.max(claims)).isBetween(start - 13_000, System.currentTimeMillis() - 10_000);
+    }
+
+    @Test
+    void itClaimsNoTimeOfAnUnsentLineInFilesThatWereCopiedWithoutTheirTimes() throws Exception {
+        ship();
+        int start = secondsAgo(1_000);
+        List<Path> byAge = List.of(rotated(3), rotated(2), rotated(1));
+        for (int second = 0; second < 900; second++) {
+            request(byAge.get(second / 300), start + second, "/%010000d".formatted(second));
+        }
+        Files.setLastModifiedTime(rotated(2), FileTime.from(Instant.now().plusSeconds(5)));
+        checkEachClaim();
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
+    void itClaimsNoTimeOfAnUnsentLineInACompressedLogThatWasMovedAway() throws Exception {
+        Path plain = home.resolve("plain");
+        for (int flush = 0; flush < 2; flush++) {
+            ship();
+            serve(plain, secondsAgo(100 - 10 * flush), 5);
+            Files.write(log, FileTools.compress(Files.readAllBytes(plain), Compression.GZIP), CREATE, APPEND);
+            Files.delete(plain);
+        }
+        Files.move(log, inOldFolder("access.log.1"));
+        Files.createFile(log);
+        checkEachClaim();
+
+        whileFollowing(() -> await(() -> !claimsOfUnsentLines.isEmpty() || site.saved.size() == written.size()));
+    }
+
+    @Test
+    void linesFromAClockThatIsAheadDoNotMoveTheLeaseOverTheBacklogBehindThem() throws Exception {
+        ship();
+        for (int line = 0; line < 600; line++) {
+            request(log, secondsAgo(-3_600), "/%010000d".formatted(line));
+        }
+        serve(log, secondsAgo(100), 1);
+        checkEachClaim();
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @AfterEach
+    void noClaimHasPassedAnUnsentLine() {
+        assertThat(claimsOfUnsentLines).isEmpty();
+    }
+
+    private void checkEachClaim() {
+        site.onLease = () -> site.leases.values().forEach(claim -> {
+            claims.add(claim);
+            var saved = new HashSet<>(site.saved);
+            if (written.stream()
+                    .anyMatch(line -> Long.parseLong(line.substring(6, 19)) < claim && !saved.contains(line))) {
+                claimsOfUnsentLines.add(claim);
+            }
+        });
+    }
+
+    private static int secondsAgo(int seconds) {
+        return (int) (Instant.now().getEpochSecond() - FIRST_SECOND - seconds);
     }
 
     private void logRequests(int count, String request, String tail) throws IOException {

@@ -55,6 +55,11 @@ public final class FileFingerprintClient {
         return Optional.empty();
     }
 
+    /** As {@link #set}, at whichever site answers. */
+    public Optional<BatchVerdict> setAtAnySite(List<Long> marks) throws InterruptedException {
+        return set(marks, sender.siteName());
+    }
+
     /** Says for some of the marks, and at least one, whether the site has them, whichever site answers. */
     public Map<Long, Boolean> askForSome(Collection<Long> marks) throws InterruptedException {
         var isKnown = new HashMap<Long, Boolean>();

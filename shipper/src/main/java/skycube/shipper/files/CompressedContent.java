@@ -26,6 +26,7 @@ public final class CompressedContent implements LogContent {
 
     private final Compression compression;
     private final LogContent source;
+    private final DecompressorBudget budget;
     private final GzipMembers.Index members = new GzipMembers.Index();
     private long stepBytes;
     /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
@@ -42,7 +43,8 @@ public final class CompressedContent implements LogContent {
     private byte[] recent = {};
 
     /** @param stepBytes how much text a read passes over before it throws {@link NotReached} */
-    CompressedContent(Compression compression, LogContent source, long stepBytes) {
+    CompressedContent(Compression compression, LogContent source, long stepBytes, DecompressorBudget budget) {
+        this.budget = budget;
         this.stepBytes = stepBytes;
         this.compression = compression;
         this.source = source;
@@ -85,6 +87,7 @@ public final class CompressedContent implements LogContent {
             close();
             position = start;
         }
+        budget.beforeUse(this);
         if (offset > position) {
             skipTo(offset);
         }
@@ -118,7 +121,13 @@ public final class CompressedContent implements LogContent {
     }
 
     @Override
+    public long memoryBytes() {
+        return compression.memoryBytes() + source.memoryBytes();
+    }
+
+    @Override
     public void close() throws IOException {
+        budget.onClosed(this);
         if (text != null) {
             text.close();
         }

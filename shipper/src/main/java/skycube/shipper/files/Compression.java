@@ -28,6 +28,14 @@ public enum Compression {
                 .findFirst();
     }
 
+    /** The heap of one decompressor and its last read. {@code xz -9} has a dictionary of 64 MiB. */
+    long memoryBytes() {
+        return switch (this) {
+            case GZIP, ZSTD, BZIP2 -> 8 << 20;
+            case XZ -> 68 << 20;
+        };
+    }
+
     /** How much text to pass over at a time. New lines wait meanwhile, so the slow formats get less. */
     public int stepBytes() {
         return switch (this) {

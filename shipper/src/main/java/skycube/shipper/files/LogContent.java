@@ -36,6 +36,11 @@ public interface LogContent extends Closeable {
         return LineFingerprint.hash(ended, 0, Math.min(KEY_BYTES, LineBoundaries.end(ended, 0)));
     }
 
+    /** About the most heap that it holds between a read and {@link #close}. */
+    default long memoryBytes() {
+        return 0;
+    }
+
     /** Frees memory. The content can still be read afterwards. */
     @Override
     default void close() throws IOException {}

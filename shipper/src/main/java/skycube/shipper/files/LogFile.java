@@ -21,6 +21,7 @@ public final class LogFile implements Closeable {
     private static final int MAX_LAYERS = 4;
 
     private final FileChannel channel;
+    private final DecompressorBudget budget;
     private ListedFile listed;
     private boolean hasName = true;
     private LogContent content = this::readRaw;
@@ -28,6 +29,11 @@ public final class LogFile implements Closeable {
     private long fingerprintedSize;
 
     public LogFile(FileChannel channel, ListedFile listed) {
+        this(channel, listed, new DecompressorBudget());
+    }
+
+    LogFile(FileChannel channel, ListedFile listed, DecompressorBudget budget) {
+        this.budget = budget;
         this.channel = channel;
         this.listed = listed;
     }
@@ -78,7 +84,7 @@ public final class LogFile implements Closeable {
 
     /** Whether a server is expected to write to it: it has the name of a log, and not that of a rotated file. */
     public boolean isLive() {
-        return hasName && listed.role() == ListedFile.Role.LIVE && !isCompressed();
+        return isLog() && !isCompressed();
     }
 
     public boolean isCompressed() {
@@ -88,6 +94,11 @@ public final class LogFile implements Closeable {
     /** Whether it is compressed and yet has the name of a log, so that a server may add to it. */
     public boolean isCompressedLog() {
         return listed.role() == ListedFile.Role.LIVE && isCompressed();
+    }
+
+    /** Whether it has the name of a log, compressed or not. */
+    public boolean isLog() {
+        return hasName && listed.role() == ListedFile.Role.LIVE;
     }
 
     public LogContent content() {
@@ -162,7 +173,8 @@ public final class LogFile implements Closeable {
         if (format.isEmpty()) {
             return bytes;
         }
-        var whole = new CompressedContent(format.get(), bytes, Long.MAX_VALUE);
+        // The innermost layer answers to the files' budget for all of them.
+        var whole = new CompressedContent(format.get(), bytes, Long.MAX_VALUE, new DecompressorBudget());
         if (layersLeft > 1
                 && Compression.of(whole.read(0, Compression.MAGIC_BYTES)).isPresent()) {
             return decompressed(whole, layersLeft - 1);
@@ -170,9 +182,8 @@ public final class LogFile implements Closeable {
         whole.close();
         boolean startsOver = isCompressedLog()
                 && format.get() != Compression.GZIP; // It was a compressed log before this change already.
-        return startsOver
-                ? whole
-                : new CompressedContent(format.get(), bytes, format.get().stepBytes());
+        return new CompressedContent(
+                format.get(), bytes, startsOver ? Long.MAX_VALUE : format.get().stepBytes(), budget);
     }
 
     private byte[] readRaw(long offset, int length) throws IOException {

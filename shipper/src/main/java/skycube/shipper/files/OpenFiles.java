@@ -22,6 +22,7 @@ public final class OpenFiles implements Closeable {
 
     private final LogFinder finder;
     private final LogLocks locks;
+    private final DecompressorBudget decompressors = new DecompressorBudget();
     private final Map<ListedFile.Id, LogFile> open = new HashMap<>();
     /** The look at which each open file last had a name, or lines that were still to be read. */
     private final Map<ListedFile.Id, Long> lastNeeded = new HashMap<>();
@@ -54,6 +55,11 @@ public final class OpenFiles implements Closeable {
 
     public void keepOpen(LogFile file) {
         lastNeeded.put(file.listed().id(), looks);
+    }
+
+    /** Looks at other files will not make this compressed one start over. */
+    public void keepPlaceIn(LogFile file) {
+        decompressors.spare(file.content());
     }
 
     /** Whether the last look found a file that it was not allowed to open. */
@@ -97,7 +103,7 @@ public final class OpenFiles implements Closeable {
     private void openIfNew(ListedFile listed) throws IOException {
         LogFile file = open.get(listed.id());
         if (file == null) {
-            file = new LogFile(openChannel(listed), listed);
+            file = new LogFile(openChannel(listed), listed, decompressors);
             open.put(listed.id(), file);
             locks.claim(listed);
         }

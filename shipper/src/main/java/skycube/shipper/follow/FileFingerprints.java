@@ -2,6 +2,7 @@ package skycube.shipper.follow;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileProgress;
+import skycube.shipper.progress.ProgressTable;
 
 /**
  * A file's fingerprint, or <em>mark</em>, is a hash of how it begins. This class tells which ones a file may have, and
@@ -23,6 +25,16 @@ final class FileFingerprints {
     /** Those eight days, and two by which a shipper may have been behind. */
     private static final long FORGOTTEN_MILLIS = Duration.ofDays(10).toMillis();
 
+    /** More than a header and the few records that a mark covers. */
+    private static final int OPENING_LINES = 12;
+
+    /** A text, and its beginning as the present format reads it. */
+    record Reread(FileProgress text, FileProgress beginning) {
+        long mark() {
+            return beginning.openingHashes().getLast();
+        }
+    }
+
     /** When each text was last marked. */
     private final Map<FileProgress, Long> markedAtNanos = new HashMap<>();
 
@@ -32,15 +44,35 @@ final class FileFingerprints {
                 || file.listedMillis() - file.modified().toMillis() < FORGOTTEN_MILLIS;
     }
 
-    /** Every mark that a shipper may have set for this file, depending on how long the file was then. */
+    /**
+     * Every mark that a shipper may have set for this file, depending on how long the file was then. If this format finds
+     * no record in it, that shipper's may have.
+     */
     static List<Long> possibleFor(LogFile file, LineFormat format) throws IOException {
+        FileProgress text = beginningOf(file, Long.MAX_VALUE, format);
+        return text.hasRecordBefore(text.end()) ? text.openingHashes() : text.hashesOfFirstLines(OPENING_LINES);
+    }
+
+    /** Where a file's records begin depends on the format, which may have changed since the file was begun. */
+    static List<Reread> rereadIn(LineFormat format, LogFile file, ProgressTable table) throws IOException {
+        var changed = new ArrayList<Reread>();
+        for (FileProgress text : table.beginningLike(file)) {
+            FileProgress beginning = beginningOf(file, text.end(), format);
+            if (beginning.hasOtherFirstRecordThan(text)) {
+                changed.add(new Reread(text, beginning));
+            }
+        }
+        return changed;
+    }
+
+    private static FileProgress beginningOf(LogFile file, long end, LineFormat format) throws IOException {
         try (LogContent content = file.content()) {
             var text = new FileProgress(0, List.of(), 0);
-            byte[] lines = LineBoundaries.whole(content.read(0, LineBoundaries.BATCH_BYTES));
+            byte[] lines = LineBoundaries.whole(content.read(0, (int) Math.min(end, LineBoundaries.BATCH_BYTES)));
             if (lines.length > 0) {
                 text.add(0, lines, format);
             }
-            return text.openingHashes();
+            return text;
         }
     }
 

@@ -42,6 +42,10 @@ public final class LogFollower implements Closeable {
      */
     public record Look(BatchLines batchLines, boolean isBehind, boolean isDone) {}
 
+    public interface MarkSetter {
+        void set(List<Long> marks) throws IOException, InterruptedException;
+    }
+
     private final FollowOptions options;
     private final List<Path> logs;
     private final Set<Path> earlierLogs;
@@ -56,6 +60,7 @@ public final class LogFollower implements Closeable {
     private final OldestUnreadTimeFinder oldestUnread;
     private final MissingLinesReporter missingLines;
     private final Set<Path> newLogs;
+    private final List<FileFingerprints.Reread> begunInOtherFormat = new ArrayList<>();
 
     public LogFollower(FollowOptions options, ProgressTable progress, LogLocations locations) throws IOException {
         this.options = options;
@@ -85,6 +90,11 @@ public final class LogFollower implements Closeable {
     public List<Long> begin(boolean isFirstStart) throws IOException {
         long nowMillis = System.currentTimeMillis();
         List<LogFile> found = files.look();
+        for (LogFile file : found) {
+            if (FileFingerprints.isWorthAskingFor(file.listed())) {
+                begunInOtherFormat.addAll(FileFingerprints.rereadIn(options.format(), file, progress));
+            }
+        }
         List<Long> marksToAsk = skipPast(found, isFirstStart);
         emptyLogs.update(found, nowMillis);
         return marksToAsk;
@@ -139,6 +149,20 @@ public final class LogFollower implements Closeable {
             }
         }
         return marked;
+    }
+
+    /**
+     * Gives the site the marks by which a new state would ask for the files that were begun in another format. Their texts
+     * are corrected only after that, so a crash cannot leave a mark unset.
+     */
+    public void adaptToFormat(MarkSetter site) throws IOException, InterruptedException {
+        if (!begunInOtherFormat.isEmpty()) {
+            site.set(begunInOtherFormat.stream()
+                    .map(FileFingerprints.Reread::mark)
+                    .toList());
+            begunInOtherFormat.forEach(reread -> reread.text().correctFirstRecord(reread.beginning()));
+            begunInOtherFormat.clear();
+        }
     }
 
     /** Counts all that the files hold as read. */

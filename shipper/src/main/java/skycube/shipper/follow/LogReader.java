@@ -40,9 +40,9 @@ final class LogReader {
     }
 
     /** A file had nothing more to give when it looked like this. */
-    private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
+    private record Finished(long fingerprint, boolean wasLog, boolean hadName, FileProgress progress) {
         boolean holdsFor(LogFile file) {
-            return fingerprint == file.fingerprint() && wasLive == file.isLive() && (hadName || !file.hasName());
+            return fingerprint == file.fingerprint() && wasLog == file.isLog() && (hadName || !file.hasName());
         }
     }
 
@@ -111,21 +111,24 @@ final class LogReader {
     private Outcome read(LogFile file, int room, List<LogFile> all, LinesRead lines) throws IOException {
         Outcome outcome = reader.readInto(lines, room, file, all);
         if (outcome instanceof AtEnd(FileProgress progress, boolean hasRest)) {
-            finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
+            finished.put(file, new Finished(file.fingerprint(), file.isLog(), file.hasName(), progress));
             if (file.isCompressed() && file.damage().isEmpty() && !hasRest) {
                 progress.finishArchive(file.fingerprint());
             }
             ends.note(file, hasRest);
             file.content().close();
+        } else if (file.isCompressed() && outcome != Pause.IN_DOUBT) {
+            files.keepPlaceIn(file);
         }
         return outcome;
     }
 
     private boolean isFinished(LogFile file) throws IOException {
         if (file.isCompressed() && !finished.containsKey(file)) {
-            reader.finishedTextOf(file)
-                    .ifPresent(progress ->
-                            finished.put(file, new Finished(file.fingerprint(), false, file.hasName(), progress)));
+            reader.finishedTextOf(file).ifPresent(progress -> {
+                progress.foundFinishedIn(file);
+                finished.put(file, new Finished(file.fingerprint(), file.isLog(), file.hasName(), progress));
+            });
         }
         Finished state = finished.get(file);
         if (state == null || !state.holdsFor(file)) {

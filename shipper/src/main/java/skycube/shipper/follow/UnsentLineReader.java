@@ -86,13 +86,8 @@ final class UnsentLineReader {
     }
 
     /** The lines that would be read next, up to a batch of them. */
-    byte[] peek(LogFile file) throws IOException {
-        long offset = matcher.choose(file).match().sameUntil();
-        byte[] bytes = file.content().read(offset, LineBoundaries.BATCH_BYTES);
-        if (offset + bytes.length < LineBoundaries.BATCH_BYTES) {
-            file.content().close(); // There may be many small files, and a decompressor is large.
-        }
-        return LineBoundaries.whole(bytes);
+    UnreadLines peek(LogFile file) throws IOException {
+        return UnreadLines.of(file, matcher.choose(file).match().sameUntil());
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -164,9 +165,11 @@ public final class FileProgress {
         return lastRead;
     }
 
-    /** Whether the text was live when it was last seen, or was not read to its end. */
+    /** Whether the text was in the log itself when it was last seen, or was not read to its end. */
     public boolean mayGoOn() {
-        return !livePath.isEmpty() || lastRead.filter(LastReadFile::hasMore).isPresent();
+        return !livePath.isEmpty()
+                || lastRead.filter(read -> read.hasMore() || read.liveAtMillis() > 0)
+                        .isPresent();
     }
 
     public void readIn(LogFile file, boolean hasMore) {
@@ -176,8 +179,15 @@ public final class FileProgress {
                     listed.log(),
                     listed.path(),
                     listed.modified().toMillis(),
-                    file.isLive() ? listed.listedMillis() : 0,
+                    file.isLog() ? listed.listedMillis() : 0,
                     hasMore));
+        }
+    }
+
+    /** A compressed log is rotated without a change to its bytes, and so without being read again. */
+    public void foundFinishedIn(LogFile archive) {
+        if (livePath.isEmpty() && archive.isLog() != mayGoOn()) {
+            readIn(archive, false);
         }
     }
 
@@ -205,15 +215,12 @@ public final class FileProgress {
 
     /** A hash of the text up to the end of each of its first few records, as far as they were read. */
     public List<Long> openingHashes() {
-        var hashes = new ArrayList<Long>();
-        var stream = Hashing.xxh3_64().hashStream();
-        for (LineFingerprint line : sample) {
-            stream.putLong(line.hash());
-            if (isInOpening(line.end()) && hashes.size() < LineFormat.CONVINCING_LINES) {
-                hashes.add(stream.getAsLong());
-            }
-        }
-        return hashes;
+        return hashesUpTo(line -> isInOpening(line.end()), LineFormat.CONVINCING_LINES);
+    }
+
+    /** What {@link #openingHashes} could give under any format. It is for a text in which no record was found. */
+    public List<Long> hashesOfFirstLines(int count) {
+        return hashesUpTo(_ -> true, count);
     }
 
     public boolean wasWrittenIn(LogFile file) {
@@ -251,12 +258,29 @@ public final class FileProgress {
     }
 
     public boolean sharesFirstRecordWith(LogContent content) throws IOException {
+        return firstRecordEnd != NO_RECORD && beginsLike(content);
+    }
+
+    public boolean hasOtherFirstRecordThan(FileProgress other) {
+        return firstRecordEnd != NO_RECORD && firstRecordEnd != other.firstRecordEnd;
+    }
+
+    /** Takes over the first record of a new reading of its beginning, if a wrong format has taken that for a header. */
+    public void correctFirstRecord(FileProgress reread) {
+        if (reread.firstRecordEnd < firstRecordEnd && reread.headerLines <= headerLines) {
+            firstRecordEnd = reread.firstRecordEnd;
+            headerLines = reread.headerLines;
+            firstMillis = reread.firstMillis;
+        }
+    }
+
+    boolean beginsLike(LogContent content) throws IOException {
         for (LineFingerprint line : sample.subList(0, headerLines)) {
             if (content.find(line) != Found.SAME) {
                 return false;
             }
         }
-        return firstRecordEnd != NO_RECORD;
+        return true;
     }
 
     /** Takes in lines that were read at that offset, which is not before {@link #end}. */
@@ -316,6 +340,18 @@ public final class FileProgress {
             progress.firstMillis = in.list(in::fixed).stream().findFirst();
         }
         return progress;
+    }
+
+    private List<Long> hashesUpTo(Predicate<LineFingerprint> isWanted, int count) {
+        var hashes = new ArrayList<Long>();
+        var stream = Hashing.xxh3_64().hashStream();
+        for (LineFingerprint line : sample) {
+            stream.putLong(line.hash());
+            if (isWanted.test(line) && hashes.size() < count) {
+                hashes.add(stream.getAsLong());
+            }
+        }
+        return hashes;
     }
 
     private boolean isSampledWhole(long offset) {

@@ -84,14 +84,21 @@ public final class ProgressTable {
      * its place.
      */
     public Optional<FileProgress> withFirstRecordOf(LogFile file) throws IOException {
+        return beginningLike(file).stream()
+                .filter(text -> text.hasRecordBefore(text.end()))
+                .min(Comparator.comparingLong(FileProgress::end));
+    }
+
+    /** The texts whose lines up to the first record the file has too, also those in which no record was found. */
+    public List<FileProgress> beginningLike(LogFile file) throws IOException {
         LogContent content = file.content();
         var texts = new ArrayList<FileProgress>();
         for (FileProgress text : byKey.getOrDefault(content.key(), List.of())) {
-            if (text.sharesFirstRecordWith(content)) {
+            if (text.beginsLike(content)) {
                 texts.add(text);
             }
         }
-        return texts.stream().min(Comparator.comparingLong(FileProgress::end));
+        return texts;
     }
 
     /** The texts that were live at this path when they were last seen under any name. */
