@@ -3,6 +3,7 @@ package skycube.kafka;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
@@ -34,6 +35,11 @@ final class PartitionLease {
     void renew(Progress progress, long caughtUpMillis) throws InterruptedException {
         learnFrom(sender.changeLease(
                 new LeaseChange(producer, progress.done() + 1, claim(caughtUpMillis, Stream.of())), true));
+    }
+
+    /** A batch of which the site has saved nothing does not renew the lease. */
+    void renewInPlaceOf(Batch batch) throws InterruptedException {
+        learnFrom(sender.changeLease(new LeaseChange(producer, batch.sequence(), batch.sentThroughMillis()), true));
     }
 
     /** The time for a batch to carry. */

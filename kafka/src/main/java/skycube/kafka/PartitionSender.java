@@ -110,8 +110,13 @@ final class PartitionSender {
                 progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), PartitionHeaders.of(reader));
         try {
             return switch (deliverOnceInService(batch)) {
-                case BatchVerdict.Receipt receipt ->
-                    new Outcome(after, taken.records().size(), rejectedAmong(taken.records(), batch, receipt), null);
+                case BatchVerdict.Receipt receipt -> {
+                    if (!receipt.hasSavedAny()) {
+                        lease.renewInPlaceOf(batch);
+                    }
+                    yield new Outcome(
+                            after, taken.records().size(), rejectedAmong(taken.records(), batch, receipt), null);
+                }
                 case BatchVerdict.OutOfService(String detail, boolean _) ->
                     new Outcome(
                             progress.withBatchTo(progress.done()),

@@ -101,9 +101,8 @@ final class LeaseKeeper {
         return sentThroughMillis;
     }
 
-    /** The time for a batch to carry, which renews the lease. */
+    /** The time for a batch to carry, which renews the lease if the site saves some of its lines. */
     OptionalLong timeForBatch() {
-        toldMillis = sentThroughMillis;
         if (!options.takesLease()) {
             return OptionalLong.empty();
         }
@@ -111,6 +110,10 @@ final class LeaseKeeper {
             checkpoint.setLeaseNodes(options.nodes());
         }
         return OptionalLong.of(sentThroughMillis);
+    }
+
+    void onRenewedByBatch(long millis) {
+        toldMillis = millis;
     }
 
     /**

@@ -191,6 +191,7 @@ public final class Shipper implements Closeable {
 
     private void ship(BatchLines batchLines, boolean once) throws IOException, InterruptedException {
         boolean isIdle = batchLines.parts().isEmpty();
+        long countedBefore = rejectedLines.countedLines();
         if (!isIdle) {
             checkpoint.beginBatch(assembler.of(batchLines.parts()));
             checkpoint.save();
@@ -204,6 +205,8 @@ public final class Shipper implements Closeable {
         }
         if (isIdle) {
             checkpoint.saveIfChanged(); // The site forgets a producer that is idle for a week.
+        }
+        if (rejectedLines.countedLines() == countedBefore) {
             lease.renewIfDue();
         }
     }
@@ -212,9 +215,14 @@ public final class Shipper implements Closeable {
     private boolean deliver(boolean isUnsent, boolean once) throws IOException, InterruptedException {
         do {
             // A lease that stands still is not renewed either, so that an operator can end it.
-            switch (delivery.deliver(
-                    isUnsent, rejectedLines.holdsLease() ? OptionalLong.empty() : lease.timeForBatch())) {
-                case BatchVerdict.Receipt receipt -> rejectedLines.settle(receipt);
+            OptionalLong claim = rejectedLines.holdsLease() ? OptionalLong.empty() : lease.timeForBatch();
+            switch (delivery.deliver(isUnsent, claim)) {
+                case BatchVerdict.Receipt receipt -> {
+                    rejectedLines.settle(receipt);
+                    if (receipt.hasSavedAny()) {
+                        claim.ifPresent(lease::onRenewedByBatch);
+                    }
+                }
                 case BatchVerdict.OtherSite _ -> checkpoint.endBatch();
                 case BatchVerdict.OutOfService(String detail, boolean isForGood) -> {
                     if (isForGood) {

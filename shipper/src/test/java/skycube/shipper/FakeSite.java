@@ -89,7 +89,8 @@ final class FakeSite implements RetryingSender.Destination {
         } else if (batch.sequence() < newest.sequence() || !Arrays.equals(batch.body(), newest.body())) {
             return new RetryingSender.Reply(409, "{}", 0);
         }
-        if (batch.sentThroughMillis().isPresent()) {
+        if (batch.sentThroughMillis().isPresent()
+                && receipts.get(batch.producer()).status() == 200) {
             changeLease(new LeaseChange(batch.producer(), batch.sequence(), batch.sentThroughMillis()));
         }
         maybeCrash(crashes);
