@@ -2,6 +2,8 @@ package skycube.formats;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the usual spellings of a time: ISO 8601, that of the common log format, and numbers since the epoch. */
 public final class LogTimeParser {
     static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** By how much a server's clock may be ahead of that of the machine which reads its lines. */
+    private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
 
     private static final List<String> MONTHS = List.of("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" "));
     private static final Pattern CALENDAR =
@@ -41,10 +46,15 @@ public final class LogTimeParser {
 
     /** @param zone that of a time which names none, or null to refuse such a time */
     static long nanosOf(String time, @Nullable ZoneId zone) {
+        return nanosOf(time, zone, InstantSource.system());
+    }
+
+    static long nanosOf(String time, @Nullable ZoneId zone, InstantSource clock) {
         Matcher parts = CALENDAR.matcher(time);
         try {
             if (parts.matches()) {
-                ZonedDateTime zoned = ZonedDateTime.of(dateOf(parts), timeOf(parts.group("time")), zoneOf(parts, zone));
+                ZonedDateTime zoned = latestPast(
+                        ZonedDateTime.of(dateOf(parts), timeOf(parts.group("time")), zoneOf(parts, zone)), clock);
                 return Math.multiplyExact(zoned.toEpochSecond(), 1_000_000_000) + zoned.getNano();
             }
             BigDecimal number = LogValueParser.decimal(time);
@@ -60,6 +70,15 @@ public final class LogTimeParser {
         } catch (BadValue _) {
             return OptionalLong.empty();
         }
+    }
+
+    /** When the clocks go back, an hour's local times come twice. A line means the second once that has come. */
+    private static ZonedDateTime latestPast(ZonedDateTime first, InstantSource clock) {
+        ZonedDateTime second = first.withLaterOffsetAtOverlap();
+        return second.equals(first)
+                        || second.toInstant().isAfter(clock.instant().plus(MAX_CLOCK_LEAD))
+                ? first
+                : second;
     }
 
     /** From 2001 to 5138 the seconds since the epoch have 10 or 11 digits, and each finer unit has three more. */

@@ -43,8 +43,9 @@ final class NginxLineParser implements LineLayout {
         for (Matcher variable = VARIABLE.matcher(format); variable.find(); at = variable.end()) {
             variables.add(Objects.requireNonNullElse(variable.group(1), variable.group(2)));
             String before = format.substring(at, variable.start());
-            Shape shape = NginxVariablePatterns.of(variables.getLast(), before, format.substring(variable.end()));
-            lazyRegex.append(Pattern.quote(before) + "(" + shape.lazy() + ")");
+            String after = format.substring(variable.end());
+            Shape shape = NginxVariablePatterns.of(variables.getLast(), before, after);
+            lazyRegex.append(Pattern.quote(before) + "(" + shape.lazy(after) + ")");
             greedyRegex.append(Pattern.quote(before) + "(" + shape.regex() + ")");
             garbledRegex.append(Pattern.quote(before) + "(?:" + shape.garbled() + ")");
             beginnings.add(Pattern.compile(lazyRegex.toString(), Pattern.DOTALL));

@@ -10,8 +10,10 @@ import java.util.Optional;
 final class NginxVariablePatterns {
     /** @param isOpen whether it ends in a run of almost any characters, which can be matched lazily or greedily */
     record Shape(String regex, boolean isOpen) {
-        String lazy() {
-            return isOpen ? regex + "?" : regex;
+        /** @param after the text of the format that follows the variable */
+        String lazy(String after) {
+            boolean mayRunOn = regex.endsWith(FURTHER_ITEMS) && (after.startsWith(",") || after.startsWith(" :"));
+            return isOpen || mayRunOn ? regex + "?" : regex;
         }
 
         /** What a client that breaks the rules of HTTP can make of the value. */
@@ -26,8 +28,11 @@ final class NginxVariablePatterns {
     /** It escapes tabs too, but not spaces. */
     private static final Shape ANY_TEXT = new Shape("[^\"\\t]*", true);
 
+    /** A list is matched lazily too, if the format follows it with one of the list's own separators. */
+    private static final String FURTHER_ITEMS = "{0,200}";
+
     /** Each upstream server that was tried adds an item, after a comma, or after a colon if the request was redirected. */
-    private static final String LIST = "%1$s(?:(?:, | : )%1$s){0,200}";
+    private static final String LIST = "%1$s(?:(?:, | : )%1$s)" + FURTHER_ITEMS;
 
     /** These decide whether a line fits, so they hold between quotes too. */
     private static final Map<String, String> NUMBERS_AND_TIMES = Map.of(
@@ -51,7 +56,7 @@ final class NginxVariablePatterns {
             "server_name|hostname|server_protocol|args|query_string",
             new Shape("[^\\s\"]*", true),
             "request_uri",
-            new Shape("-|\\*||/[^\\s\"]*", true),
+            new Shape("-|\\*||[/?][^\\s\"]*", true),
             "uri",
             new Shape("-|\\*||/[^\"\\t]*", true));
 

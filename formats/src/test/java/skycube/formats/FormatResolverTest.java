@@ -42,6 +42,13 @@ class FormatResolverTest {
     caddy | {"ts": 1799082005.1, "level": "error", "msg": "refused", "logger": "http.log.error", "request": {"host": "a.b", "uri": "/x"}, "status": 502}
     traefik | {"entryPointName":"web","level":"debug","msg":"Starting","time":"2027-01-04T17:00:05Z"}
     haproxy | Jan  4 17:00:05 lb haproxy[1]: 10.0.0.1:5 [04/Jan/2027:17:00:05.000] edge/1: SSL handshake failure
+    nginx | 2027/01/04 17:00:05 [error] 29#29: *1 open() "/x" failed (2: No such file or directory)
+    nginx-json | 2027/01/04 17:00:05 [notice] 1#1: start worker processes
+    envoy | 2027-01-04T17:00:05.000123Z\tinfo\txdsproxy\tconnected to upstream XDS server
+    envoy | {"level":"info","time":"2027-01-04T17:00:05.000123Z","scope":"xdsproxy","msg":"connected"}
+    envoy-json | [2027-01-04 17:00:05.000][1][info][main] all clusters initialized
+    traefik | 2027-01-04T17:00:05Z INF Starting provider
+    traefik | time="2027-01-04T17:00:05Z" level=info msg="Configuration loaded"
     """)
     void aServersOwnMessageIsNoRequest(String name, String line) {
         assertThat(format(name).parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
@@ -93,6 +100,27 @@ class FormatResolverTest {
 
         Files.writeString(file, "like = caddy\nland = txt geo.land");
         assertThatThrownBy(() -> format(file.toString())).hasMessageContaining("found txt");
+    }
+
+    @Test
+    void aLineThatHaproxyHasCutWithinItsCapturedHeadersCountsWithoutItsPath() {
+        String line = "::1:5 [04/Jan/2027:17:00:05.000 +0000] f b/s 0/0/0/1/4 200 9 - - ---- 1/1/1/1/0 0/0 {a.b|agent";
+
+        assertThat(read(format("haproxy"), line + "x".repeat(900)))
+                .isEqualTo(RECORD.formatted(4000).replace("/x", "-"));
+        assertThat(format("haproxy").parse(line.getBytes(UTF_8))).as("torn").isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+    {"upstream":{"ts":1000000000000},"list":[{"ts":1}], "ts" : 1799082005000}
+    {"date":1000000000.5,"@timestamp":"2027-01-04T17:00:05Z","timestamp":1}
+    {"note":"\\"ts\\":1,","timestamp":"2027-01-04 17:00:05,000Z"}
+    {"date":1799082005.0}
+    """)
+    void aRecordsTimeIsTheMemberThatASiteTakes(String line) {
+        assertThat(LineFormat.JSON.millisOfLine(line.getBytes(UTF_8))).hasValue(1_799_082_005_000L);
+        assertThat(LineFormat.JSON.isWholeRecord(line.getBytes(UTF_8))).isTrue();
     }
 
     private static LineFormat format(String name) {

@@ -3,6 +3,7 @@ package skycube.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
@@ -37,5 +38,14 @@ class LogTimeParserTest {
             })
     void aTimeThatDoesNotExistIsRefused(String text) {
         assertThat(LogTimeParser.millisOf(text)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-10-25T00:30:00Z", "2026-10-25T01:30:00Z"})
+    void aLocalTimeThatComesTwiceIsReadAsTheOneThatHasJustPassed(Instant written) {
+        long nanos = LogTimeParser.nanosOf(
+                "25/Oct/2026:02:30:00", ZoneId.of("Europe/Berlin"), () -> written.plusSeconds(900));
+
+        assertThat(Instant.EPOCH.plusNanos(nanos)).isEqualTo(written);
     }
 }

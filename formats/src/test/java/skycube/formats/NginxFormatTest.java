@@ -142,6 +142,18 @@ class NginxFormatTest {
                 .hasMessageContaining("no field for ts = time msec");
     }
 
+    @Test
+    void aLineWhoseListsOrHostCouldEndInTwoPlacesIsNotGuessedAt() {
+        var lists =
+                FormatResolver.nginx("$msec, $upstream_status, $body_bytes_sent, $upstream_response_length", Map.of());
+        var url = FormatResolver.nginx("$msec \"$scheme://$host$request_uri $server_protocol\"", Map.of());
+
+        assertThat(convert(lists, "1799082005.000, 200, 512, 512")).contains("\"bytes\":512");
+        assertThat(convert(lists, "1799082005.000, 502, 200, 512, 0, 512")).contains("in doubt");
+        assertThat(convert(url, "1799082005.000 \"http://a.b/x?y HTTP/1.1\"")).contains("\"a.b\"");
+        assertThat(convert(url, "1799082005.000 \"http://a.b?y HTTP/1.1\"")).contains("in doubt");
+    }
+
     /** The record, or else why there is none. */
     private static String convert(LineFormat format, String line) {
         return switch (format.parse((line + "\n").getBytes(UTF_8))) {
