@@ -1,19 +1,19 @@
 package skycube.shipper.files;
 
 import static java.util.Objects.requireNonNull;
+import static skycube.shipper.files.NumberOrder.shapeOf;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skycube.cube.FileOperations;
 import skycube.shipper.refusal.UncertainLinesPolicy;
 
@@ -22,10 +22,6 @@ import skycube.shipper.refusal.UncertainLinesPolicy;
  * them, so their paths lie between the last target that was seen and the present one.
  */
 public final class MissedSymlinkTargetFinder {
-    private static final Pattern NUMBER = Pattern.compile("\\d+");
-    private static final Comparator<Path> BY_NUMBERS =
-            Comparator.comparing(path -> numbersOf(path).toArray(BigInteger[]::new), Arrays::compare);
-
     private final Path log;
     private final Path before;
     private final Path now;
@@ -39,20 +35,30 @@ public final class MissedSymlinkTargetFinder {
     /** @param targets those that were seen */
     public static void addTo(Set<Path> targets, Path log, UncertainLinesPolicy whenUnsure) throws IOException {
         Path now = LogFinder.resolved(log);
-        Optional<Path> before = targets.stream()
-                .filter(target -> shapeOf(target).equals(shapeOf(now)) && BY_NUMBERS.compare(target, now) < 0)
-                .max(BY_NUMBERS);
-        if (before.isPresent() && Files.isSymbolicLink(log) && !targets.contains(now)) {
-            var missed = new MissedSymlinkTargetFinder(log, before.get(), now);
-            for (ListedFile file : missed.filesBetween()) {
-                if (missed.wasTarget(file, whenUnsure)) {
+        if (!Files.isSymbolicLink(log) || targets.contains(now)) {
+            return;
+        }
+        List<Path> seen = targets.stream()
+                .filter(target -> shapeOf(target).equals(shapeOf(now)))
+                .toList();
+        // The last one that was seen is the newest by its time, or by its numbers if the files were copied without
+        // their times.
+        List<Path> lastSeen = Stream.of(
+                        Comparator.comparingLong((Path path) -> path.toFile().lastModified()), NumberOrder.AS_WRITTEN)
+                .flatMap(order -> seen.stream().max(order).stream())
+                .distinct()
+                .toList();
+        for (Path before : lastSeen) {
+            var missed = new MissedSymlinkTargetFinder(log, before, now);
+            for (ListedFile file : missed.filesOfSameShape()) {
+                if (!targets.contains(file.uncompressedPath()) && missed.wasTarget(file, whenUnsure)) {
                     targets.add(file.uncompressedPath());
                 }
             }
         }
     }
 
-    private List<ListedFile> filesBetween() throws IOException {
+    private List<ListedFile> filesOfSameShape() throws IOException {
         List<Path> paths = List.of(requireNonNull(now.getRoot()));
         for (int depth = 0; depth < now.getNameCount(); depth++) {
             Path name = now.getName(depth);
@@ -70,21 +76,25 @@ public final class MissedSymlinkTargetFinder {
         }
         var files = new ArrayList<ListedFile>();
         for (Path path : paths) {
-            if (BY_NUMBERS.compare(before, path) < 0 && BY_NUMBERS.compare(path, now) < 0) {
+            if (!path.equals(now)) {
                 listed(path).ifPresent(files::add);
             }
         }
         return files;
     }
 
-    /** A last number that both targets share may tell their log from another, as a port does. Times must agree too. */
+    /** Its name and its times must agree. Either alone leaves a doubt. */
     private boolean wasTarget(ListedFile file, UncertainLinesPolicy whenUnsure) throws IOException {
         long from =
                 listed(before).map(MissedSymlinkTargetFinder::modifiedMicros).orElse(Long.MIN_VALUE);
         Optional<ListedFile> present = listed(now);
-        BigInteger last = numbersOf(now).getLast();
-        boolean isNamedAlike = !numbersOf(before).getLast().equals(last)
-                || numbersOf(file.path()).getLast().equals(last);
+        List<NumberOrder> rising = Stream.of(NumberOrder.values())
+                .filter(order -> order.compare(before, now) < 0)
+                .toList();
+        List<NumberOrder> between = rising.stream()
+                .filter(order -> order.compare(before, file.path()) < 0 && order.compare(file.path(), now) < 0)
+                .toList();
+        boolean isNamedAlike = between.stream().anyMatch(order -> hasSharedLastNumber(file.path(), order));
         boolean endedBetween = modifiedMicros(file) >= from
                 && modifiedMicros(file)
                         <= present.map(MissedSymlinkTargetFinder::modifiedMicros)
@@ -95,11 +105,21 @@ public final class MissedSymlinkTargetFinder {
         if (isNamedAlike && endedBetween) {
             return true;
         }
-        return (isNamedAlike || livedBetween)
+        // Numbers that start over, as the hours of a day do, say nothing of what lies between.
+        boolean mayBeTarget =
+                rising.isEmpty() ? endedBetween && from != Long.MIN_VALUE : livedBetween && !between.isEmpty();
+        return (isNamedAlike || mayBeTarget)
                 && whenUnsure.decide(
                         "%s may have been a link to %s while the shipper was stopped".formatted(log, file.path()),
                         "Start once with --when-unsure=send if such files belong to this log, or else with"
                                 + " --when-unsure=skip");
+    }
+
+    /** A last number that both targets share may tell their log from another, as a port does. */
+    private boolean hasSharedLastNumber(Path path, NumberOrder order) {
+        BigInteger last = order.numbersOf(now).getLast();
+        return !order.numbersOf(before).getLast().equals(last)
+                || order.numbersOf(path).getLast().equals(last);
     }
 
     private Optional<ListedFile> listed(Path path) throws IOException {
@@ -108,16 +128,5 @@ public final class MissedSymlinkTargetFinder {
 
     private static long modifiedMicros(ListedFile file) {
         return file.modified().to(TimeUnit.MICROSECONDS);
-    }
-
-    private static String shapeOf(Path path) {
-        return NUMBER.matcher(RotatedNames.withoutCompression(path.toString())).replaceAll("#");
-    }
-
-    private static List<BigInteger> numbersOf(Path path) {
-        return NUMBER.matcher(RotatedNames.withoutCompression(path.toString()))
-                .results()
-                .map(number -> new BigInteger(number.group()))
-                .toList();
     }
 }

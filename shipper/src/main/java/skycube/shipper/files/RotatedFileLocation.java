@@ -32,6 +32,9 @@ public record RotatedFileLocation(
     private static final int COUNTER_DIGITS = 3;
     private static final Pattern NUMBER = Pattern.compile("\\d+([-._:T]\\d+)*");
 
+    /** Some tools say after the date why they have rotated a file. */
+    private static final Pattern REASON = Pattern.compile("(?<=#)-(?:size|time)\\b");
+
     static RotatedFileLocation of(String logName, Path folder, String name, long sinceMillis) {
         int common = 0;
         while (common < Math.min(logName.length(), name.length()) && logName.charAt(common) == name.charAt(common)) {
@@ -49,7 +52,7 @@ public record RotatedFileLocation(
 
     public boolean fits(String name) {
         return name.startsWith(prefix)
-                && shapeOf(name, prefix.length()).equals(shape)
+                && hasShape(shapeOf(name, prefix.length()))
                 && allows(digitsOf(name, prefix.length()))
                 && !otherLogs.contains(name);
     }
@@ -58,7 +61,7 @@ public record RotatedFileLocation(
         return logName.equals(other.logName)
                 && folder.equals(other.folder)
                 && prefix.equals(other.prefix)
-                && shape.equals(other.shape)
+                && hasShape(other.shape)
                 && allows(other.digits)
                 && other.allows(digits);
     }
@@ -86,6 +89,10 @@ public record RotatedFileLocation(
                 in.fixed(),
                 version > 3 ? in.below(Integer.MAX_VALUE) : 0,
                 version > 3 ? in.list(in::text) : List.of());
+    }
+
+    private boolean hasShape(String other) {
+        return REASON.matcher(shape).replaceAll("").equals(REASON.matcher(other).replaceAll(""));
     }
 
     private boolean allows(int count) {
