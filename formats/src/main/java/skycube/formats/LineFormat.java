@@ -3,6 +3,7 @@ package skycube.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +68,22 @@ public interface LineFormat {
         LineFormat reader = fresh();
         headers.forEach(header -> reader.parse(header.getBytes(UTF_8)));
         return reader;
+    }
+
+    /** Quicker than {@link #parse}, for a caller that wants only the {@link #headers}. */
+    default void noteIfHeader(byte[] line) {
+        if (new String(line, ISO_8859_1).contains(W3cExtendedLayout.HEADER)) {
+            parse(line);
+        }
+    }
+
+    /** Puts this reader's headers before the lines, so that any reader takes them alike. It then notes their own. */
+    default byte[] withHeadersBefore(byte[] lines) {
+        var all = new ByteArrayOutputStream();
+        headers().forEach(header -> all.writeBytes((header + "\n").getBytes(UTF_8)));
+        all.writeBytes(lines);
+        LineBoundaries.forwards(lines).forEach(this::noteIfHeader);
+        return all.toByteArray();
     }
 
     default ParsedLine parse(byte[] line) {

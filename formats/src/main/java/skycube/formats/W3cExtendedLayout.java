@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /** W3C's extended format. A line's fields have the names of the latest {@code #Fields} line that names as many. */
 final class W3cExtendedLayout implements LineLayout {
-    private static final String HEADER = "#Fields:";
+    static final String HEADER = "#Fields:";
 
     private final Map<Integer, List<String>> namesByCount = new ConcurrentSkipListMap<>();
     private final String usualNames;

@@ -33,7 +33,7 @@ final class PartitionHeaders {
         history.scan(
                 Math.max(0, progress.done() - SEARCHED_RECORDS),
                 progress.done(),
-                record -> reader.parse(PartitionSender.lineOf(record)));
+                record -> reader.noteIfHeader(PartitionSender.lineOf(record)));
         return progress.withHeaders(of(reader));
     }
 }

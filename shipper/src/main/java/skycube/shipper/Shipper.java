@@ -63,8 +63,8 @@ public final class Shipper implements Closeable {
         rejected = new RejectedLineStore(options.state(), checkpoint);
         rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = rejectedLines.holdsLease();
-        assembler = new BatchAssembler(options.format(), sending.oldLines(), checkpoint.acceptance());
         logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations());
+        assembler = new BatchAssembler(logs::readerFor, sending.oldLines(), checkpoint.acceptance());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));
         } catch (IOException | RuntimeException e) {
@@ -153,7 +153,7 @@ public final class Shipper implements Closeable {
         String route = options.format().description() + " "
                 + sending.nodes().stream().sorted().toList();
         if (checkpoint.changeRoute(route) || wasHolding || rejectedLines.holdsLease() || sending.resendsRejected()) {
-            rejected.sendAgain();
+            rejected.sendAgain(logs::readerFor);
             // The kept lines now come first, and those that still do not fit will be awaited anew.
             checkpoint.acceptance().stopAwaitingBefore(Long.MAX_VALUE);
         }

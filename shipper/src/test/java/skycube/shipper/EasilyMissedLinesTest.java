@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,5 +177,76 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         ship();
 
         assertEachSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "30-11-2026 01-12-2026 02-12-2026",
+                "05-11-2026 30-11-2026 07-12-2026",
+                "12-30-2026 12-31-2026 01-01-2027"
+            })
+    void theFilesOfALinkAreAlsoFoundIfTheirDatesEndWithTheYear(String dates) throws Exception {
+        turnLinkThrough(dates);
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aFileOfALinkWhoseNumbersStartOverIsNotPassedOverInSilence() throws Exception {
+        turnLinkThrough("23 00 01");
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
+        whenUnsure = UncertainLinesPolicy.SEND;
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void rotatedFilesWhoseNamesGiveTheReasonForTheRotationAreAllFound() throws Exception {
+        serve(log, 0, 2);
+        ship();
+        Files.move(log, log.resolveSibling("access-2027-01-04T17-00-00.000-size.log"));
+        serve(log, 2, 2);
+        Files.move(log, log.resolveSibling("access-2027-01-05T00-00-00.000-time.log"));
+        serve(log, 4, 2);
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aLogThatWasMovedWhileItWasLeftOutOfTheArgumentsIsSearchedForOnceItIsNamedAgain() throws Exception {
+        Path other = Files.createFile(log.resolveSibling("other.log"));
+        arguments = List.of(log, other);
+        serve(log, 0, 2);
+        ship();
+        serve(log, 2, 2);
+        Files.move(log, inOldFolder("access.log.1"));
+        serve(log, 4, 2);
+        arguments = List.of(other);
+        ship();
+
+        arguments = List.of(log, other);
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    /** The shipper runs only while the link has its first target. */
+    private void turnLinkThrough(String numbers) throws Exception {
+        for (String number : numbers.split(" ", -1)) {
+            Path file = log.resolveSibling("access-" + number + ".log");
+            serve(file, written.size(), 2);
+            boolean isFirst = !Files.deleteIfExists(log);
+            Files.createSymbolicLink(log, file);
+            if (isFirst) {
+                ship();
+            }
+        }
     }
 }

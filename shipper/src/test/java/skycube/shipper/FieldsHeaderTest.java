@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -22,5 +24,29 @@ class FieldsHeaderTest extends ShippingFixture {
             assertThat(ship()).isEmpty();
         }
         assertThat(site.records()).hasSize(6_000);
+    }
+
+    @Test
+    void logsWithAsManyColumnsInAnotherOrderAreEachReadByTheirOwnHeaderAlsoAmongKeptLines() throws Exception {
+        Path other = log.resolveSibling("other.log");
+        arguments = List.of(log, other);
+        Files.writeString(log, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n");
+        Files.writeString(other, "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem\n");
+        site.rejects = line -> line.contains("/0");
+        for (int start = 0; start < 3; start++) {
+            Files.writeString(log, "2027-01-04\t17:00:0%1$d\t200\t512\ta.b\t/%1$d\n".formatted(start), APPEND);
+            Files.writeString(other, "2027-01-04\t17:00:0%1$d\t512\t200\tc.d\t/%1$d\n".formatted(start), APPEND);
+            format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+            ship();
+        }
+        Files.delete(log);
+        Files.delete(other);
+        site.rejects = _ -> false;
+        resendsRejected = true;
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+
+        ship();
+
+        assertThat(site.records()).hasSize(6).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineBoundaries;
@@ -20,13 +21,15 @@ import skycube.shipper.state.PendingBatch;
 public final class BatchAssembler {
     private static final Logger LOG = LoggerFactory.getLogger(BatchAssembler.class);
 
-    private final LineFormat format;
+    private final Function<String, LineFormat> newReader;
     private final OldLinesPolicy oldLines;
     private final LogAcceptanceStates acceptance;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
 
-    public BatchAssembler(LineFormat format, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
-        this.format = format;
+    /** @param newReader gives a reader of the format for a log */
+    public BatchAssembler(
+            Function<String, LineFormat> newReader, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
+        this.newReader = newReader;
         this.oldLines = oldLines;
         this.acceptance = acceptance;
     }
@@ -35,13 +38,13 @@ public final class BatchAssembler {
     public PendingBatch of(List<RawLineChunk> parts) {
         var body = new BodyWriter();
         for (RawLineChunk part : parts) {
-            LineBoundaries.forwards(part.lines()).forEach(line -> body.add(parse(line, part)));
+            LineFormat reader = part.formatOr(newReader.apply(part.log()));
+            LineBoundaries.forwards(part.lines()).forEach(line -> body.add(unlessSkipped(reader.parse(line), part)));
         }
         return new PendingBatch(body.compress(), parts, RawLineChunk.marksDue(parts));
     }
 
-    private ParsedLine parse(byte[] line, RawLineChunk part) {
-        ParsedLine parsed = part.formatOr(format).parse(line);
+    private ParsedLine unlessSkipped(ParsedLine parsed, RawLineChunk part) {
         return parsed instanceof ParsedLine.Request(byte[] json) && isSkipped(json, part.log())
                 ? new ParsedLine.NoRequest()
                 : parsed;

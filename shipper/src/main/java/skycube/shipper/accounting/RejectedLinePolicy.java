@@ -122,15 +122,23 @@ public final class RejectedLinePolicy {
         int number = 0;
         for (RawLineChunk part : batch.parts()) {
             byte[] lines = part.lines();
+            LineFormat reader = part.formatOr(format).fresh();
+            List<String> keptHeaders = List.of();
             for (int at = 0, end; at < lines.length; at = end) {
                 end = LineBoundaries.end(lines, at);
                 ReceiptLineOutcomes.Fate fate = fates.of(++number);
                 if (fate.kind() == ReceiptLineOutcomes.Kind.COUNTS) {
                     countedLines++;
                     acceptance.onGoodLine(part.log());
-                } else if (fate.kind() != ReceiptLineOutcomes.Kind.NO_REQUEST) {
+                } else if (fate.kind() == ReceiptLineOutcomes.Kind.NO_REQUEST) {
+                    reader.noteIfHeader(Arrays.copyOfRange(lines, at, end));
+                } else {
+                    if (!reader.headers().equals(keptHeaders)) {
+                        keptHeaders = reader.headers();
+                        keptHeaders.forEach(header -> bad.add(RejectedLineStore.Entry.ofHeader(part.log(), header)));
+                    }
                     byte[] line = Arrays.copyOfRange(lines, at, end);
-                    noteBad(part, line, fate);
+                    noteBad(part, reader, line, fate);
                     bad.add(new RejectedLineStore.Entry(
                             part.log(), fate.reason(), line, fate.kind() == ReceiptLineOutcomes.Kind.UNKNOWN));
                 }
@@ -139,10 +147,10 @@ public final class RejectedLinePolicy {
         return bad;
     }
 
-    private void noteBad(RawLineChunk part, byte[] line, ReceiptLineOutcomes.Fate fate) {
+    private void noteBad(RawLineChunk part, LineFormat reader, byte[] line, ReceiptLineOutcomes.Fate fate) {
         lastReasons.put(part.log(), fate.reason());
         boolean mayCount = fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT;
-        if (part.formatOr(format).parse(line) instanceof ParsedLine.Misfit misfit) {
+        if (reader.parse(line) instanceof ParsedLine.Misfit misfit) {
             OptionalLong time = newestTimeIn(line);
             mayCount = time.isPresent() || !misfit.isOtherLayout();
             if (misfit.isOtherLayout()) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineBoundaries;
+import skycube.formats.LineFormat;
 import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
@@ -56,6 +57,7 @@ public final class LogFollower implements Closeable {
     private final MovedFileFinder movedFiles;
     private final EmptyLogTracker emptyLogs;
     private final UnsentLineReader unsent;
+    private final FileHeaders headers;
     private final LogReader reader;
     private final OldestUnreadTimeFinder oldestUnread;
     private final MissingLinesReporter missingLines;
@@ -78,6 +80,7 @@ public final class LogFollower implements Closeable {
         oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
         missingLines = new MissingLinesReporter(progress);
         newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
+        headers = new FileHeaders(options.format());
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
@@ -90,6 +93,7 @@ public final class LogFollower implements Closeable {
     public List<Long> begin(boolean isFirstStart) throws IOException {
         long nowMillis = System.currentTimeMillis();
         List<LogFile> found = files.look();
+        headers.readBeginnings(found);
         for (LogFile file : found) {
             if (FileFingerprints.isWorthAskingFor(file.listed())) {
                 begunInOtherFormat.addAll(FileFingerprints.rereadIn(options.format(), file, progress));
@@ -112,13 +116,18 @@ public final class LogFollower implements Closeable {
                 ? BatchLines.UNKNOWN
                 : oldestUnread.among(batch.unfinished(), nowMillis);
         return new Look(
-                new BatchLines(lines.parts().stream().map(this::toLogLines).toList(), throughMillis),
+                new BatchLines(chunksOf(lines), throughMillis),
                 lines.size() >= LineBoundaries.BATCH_BYTES / 2,
                 batch.isCaughtUp() && !hasFoundFile && lines.parts().isEmpty());
     }
 
     public List<Path> logs() {
         return logs;
+    }
+
+    /** A reader of the format that knows the last headers that were seen in that log. */
+    public LineFormat readerFor(String log) {
+        return headers.readerFor(log);
     }
 
     /** Whether the log has surely not been followed before this start. */
@@ -203,7 +212,7 @@ public final class LogFollower implements Closeable {
         boolean isFound = false;
         if (batch.isCaughtUp()) {
             for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
-                isFound |= movedFiles.locate(text);
+                isFound |= movedFiles.locate(text, logs);
             }
             progress.forgetUnseen();
         } else if (batch.hasDoubt()) {
@@ -214,12 +223,16 @@ public final class LogFollower implements Closeable {
         return isFound;
     }
 
-    private RawLineChunk toLogLines(LinesRead.Part part) {
-        return new RawLineChunk(
-                part.log().toString(),
-                part.lines(),
-                RawLineChunk.Origin.LOG,
-                part.text().openingHashes(),
-                fingerprints.takeDue(part.text(), System.nanoTime()));
+    private List<RawLineChunk> chunksOf(LinesRead lines) throws IOException {
+        var chunks = new ArrayList<RawLineChunk>();
+        for (LinesRead.Part part : lines.parts()) {
+            chunks.add(new RawLineChunk(
+                    part.file().listed().log().toString(),
+                    headers.putBefore(part),
+                    RawLineChunk.Origin.LOG,
+                    part.text().openingHashes(),
+                    fingerprints.takeDue(part.text(), System.nanoTime())));
+        }
+        return chunks;
     }
 }

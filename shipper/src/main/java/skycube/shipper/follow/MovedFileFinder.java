@@ -2,6 +2,7 @@ package skycube.shipper.follow;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.shipper.files.CompressedContent;
@@ -30,8 +31,10 @@ final class MovedFileFinder {
     /**
      * Returns whether there are more files to follow. It warns of lines that are gone, and searches for a text only
      * once.
+     *
+     * @param logs the arguments. Only their folders can be searched.
      */
-    boolean locate(FileProgress text) throws IOException {
+    boolean locate(FileProgress text, List<Path> logs) throws IOException {
         LastReadFile last = text.lastRead().orElseThrow();
         boolean isFound = find(text);
         if (!isFound && text.mayGoOn()) {
@@ -42,7 +45,11 @@ final class MovedFileFinder {
                     last.path(),
                     text.end());
         }
-        text.forgetLastRead();
+        if (logs.contains(last.log())) {
+            text.forgetLastRead();
+        } else {
+            text.putOffSearch();
+        }
         return isFound;
     }
 

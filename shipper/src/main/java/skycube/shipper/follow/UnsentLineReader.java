@@ -206,7 +206,7 @@ final class UnsentLineReader {
         FileProgress progress = advance(match, file, lines);
         if (lines.length > 0) {
             progress.searchedUpTo(searchedUntil);
-            batch.add(file, progress, lines);
+            batch.add(file, progress, match.sameUntil(), lines);
         }
         return progress;
     }

@@ -67,6 +67,9 @@ public final class FileProgress {
     /** Where the text was last read, until its file is gone and has been searched for. */
     private Optional<LastReadFile> lastRead = Optional.empty();
 
+    /** Whether this run has given up the search for its file. It is not stored. */
+    private boolean isSearchPutOff;
+
     /** The argument through which the text was written, or else first found. */
     private String log = "";
 
@@ -175,6 +178,7 @@ public final class FileProgress {
     public void readIn(LogFile file, boolean hasMore) {
         if (file.hasName()) {
             ListedFile listed = file.listed();
+            isSearchPutOff = false;
             lastRead = Optional.of(new LastReadFile(
                     listed.log(),
                     listed.path(),
@@ -189,6 +193,16 @@ public final class FileProgress {
         if (livePath.isEmpty() && archive.isLog() != mayGoOn()) {
             readIn(archive, false);
         }
+    }
+
+    /** Leaves the search for its file to a later start, whose arguments may name its log again. */
+    public void putOffSearch() {
+        isSearchPutOff = true;
+        forgetLivePath();
+    }
+
+    boolean isToBeSearchedFor() {
+        return lastRead.isPresent() && !isSearchPutOff;
     }
 
     public void forgetLastRead() {

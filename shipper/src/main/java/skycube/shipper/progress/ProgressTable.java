@@ -117,7 +117,7 @@ public final class ProgressTable {
     /** The texts that no file has held for that long, and that have not been searched for. */
     public List<FileProgress> vanished(long unseenMillis) {
         return all.stream()
-                .filter(text -> text.lastRead().isPresent() && nowMillis - text.lastSeenMillis() >= unseenMillis)
+                .filter(text -> text.isToBeSearchedFor() && nowMillis - text.lastSeenMillis() >= unseenMillis)
                 .toList();
     }
 

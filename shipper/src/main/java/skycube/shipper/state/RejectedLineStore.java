@@ -17,14 +17,17 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.FileOperations;
 import skycube.formats.LineBoundaries;
+import skycube.formats.LineFormat;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.follow.BatchLines;
 import skycube.shipper.follow.RawLineChunk;
@@ -51,7 +54,11 @@ public final class RejectedLineStore {
     private static final int COLUMNS = 4;
 
     /** @param line with its line feed */
-    public record Entry(String log, String reason, byte[] line, boolean mayBeSaved) {}
+    public record Entry(String log, String reason, byte[] line, boolean mayBeSaved) {
+        public static Entry ofHeader(String log, String header) {
+            return new Entry(log, "it names the columns of the next lines", (header + "\n").getBytes(UTF_8), false);
+        }
+    }
 
     private final Path folder;
     private final ShipperCheckpoint checkpoint;
@@ -83,14 +90,19 @@ public final class RejectedLineStore {
         checkpoint.cuts().clear();
     }
 
-    /** Moves the lines to the front of the backlog, and saves the checkpoint. */
-    public void sendAgain() throws IOException {
+    /**
+     * Moves the lines to the front of the backlog, and saves the checkpoint.
+     *
+     * @param newReader gives a reader of the format for a log
+     */
+    public void sendAgain(Function<String, LineFormat> newReader) throws IOException {
+        var readers = new HashMap<String, LineFormat>();
         ReadAheadSpoolFile spoolFile = checkpoint.spoolFile();
         long laterLinesEnd = spoolFile.range().end();
         for (Path file : files()) {
             if (!file.toString().endsWith(DOUBTFUL_SUFFIX)) {
                 LOG.info("Sending the lines of {} again", file);
-                copyToBacklog(file, spoolFile);
+                copyToBacklog(file, spoolFile, log -> readers.computeIfAbsent(log, newReader));
                 checkpoint.cuts().put(LogFinder.nameOf(file), 0L);
             }
         }
@@ -157,7 +169,8 @@ public final class RejectedLineStore {
         return text.replace('\t', ' ').replace('\n', ' ');
     }
 
-    private static void copyToBacklog(Path file, ReadAheadSpoolFile spoolFile) throws IOException {
+    private static void copyToBacklog(Path file, ReadAheadSpoolFile spoolFile, Function<String, LineFormat> readers)
+            throws IOException {
         long size = Files.size(file);
         for (long offset = 0; offset < size; ) {
             byte[] rows = FileOperations.read(file, offset, (int) Math.min(size - offset, LineBoundaries.BATCH_BYTES));
@@ -168,13 +181,13 @@ public final class RejectedLineStore {
                         Math.min(size - offset, LineBoundaries.MAX_LINE_BYTES + LineBoundaries.BATCH_BYTES));
                 rows = Arrays.copyOf(rows, LineBoundaries.end(rows, 0));
             }
-            spoolFile.append(new BatchLines(partsOf(rows), BatchLines.UNKNOWN));
+            spoolFile.append(new BatchLines(partsOf(rows, readers), BatchLines.UNKNOWN));
             offset += rows.length;
         }
     }
 
     /** A row that an operator has cut down to its line is taken too. */
-    private static List<RawLineChunk> partsOf(byte[] rows) {
+    private static List<RawLineChunk> partsOf(byte[] rows, Function<String, LineFormat> readers) {
         var byLog = new LinkedHashMap<String, ByteArrayOutputStream>();
         for (String row : new String(rows, ISO_8859_1).split("\n")) {
             String[] cells = row.split("\t", COLUMNS);
@@ -184,7 +197,11 @@ public final class RejectedLineStore {
                     .writeBytes(((isWhole ? cells[COLUMNS - 1] : row) + "\n").getBytes(ISO_8859_1));
         }
         return byLog.entrySet().stream()
-                .map(log -> new RawLineChunk(log.getKey(), log.getValue().toByteArray(), RawLineChunk.Origin.REJECTED))
+                .map(log -> new RawLineChunk(
+                        log.getKey(),
+                        readers.apply(log.getKey())
+                                .withHeadersBefore(log.getValue().toByteArray()),
+                        RawLineChunk.Origin.REJECTED))
                 .toList();
     }
 }

@@ -1,0 +1,76 @@
+package skycube.shipper.follow;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import skycube.formats.LineBoundaries;
+import skycube.formats.LineFormat;
+import skycube.shipper.files.LogFile;
+import skycube.shipper.progress.FileProgress;
+
+/**
+ * Puts the {@code #Fields} lines that hold in a file before each run of its lines. The run then means the same whenever it
+ * is sent, and whatever other files have as many columns.
+ */
+final class FileHeaders {
+    private static final int BEGINNING_BYTES = 16 << 10;
+
+    private record Known(long offset, LineFormat reader) {}
+
+    private final LineFormat format;
+    private final Map<FileProgress, Known> byText = new WeakHashMap<>();
+
+    /** A file that begins without a header goes on from its log's last one. */
+    private final Map<String, List<String>> byLog = new HashMap<>();
+
+    FileHeaders(LineFormat format) {
+        this.format = format;
+    }
+
+    /** @param files each log's in the order of their age */
+    void readBeginnings(List<LogFile> files) throws IOException {
+        for (LogFile file : format.headers().isEmpty() ? List.<LogFile>of() : files) {
+            String log = file.listed().log().toString();
+            LineFormat reader = readerFor(log);
+            search(file, BEGINNING_BYTES, reader);
+            byLog.put(log, reader.headers());
+        }
+    }
+
+    LineFormat readerFor(String log) {
+        return format.after(byLog.getOrDefault(log, List.of()));
+    }
+
+    byte[] putBefore(LinesRead.Part part) throws IOException {
+        if (format.headers().isEmpty()) {
+            return part.lines();
+        }
+        String log = part.file().listed().log().toString();
+        LineFormat reader = readerAt(part, log);
+        byte[] lines = reader.withHeadersBefore(part.lines());
+        byLog.put(log, reader.headers());
+        byText.put(part.text(), new Known(part.offset() + part.lines().length, reader));
+        return lines;
+    }
+
+    /** After a start, the part of the file that was sent is searched once, since a header may stand anywhere. */
+    private LineFormat readerAt(LinesRead.Part part, String log) throws IOException {
+        if (byText.get(part.text()) instanceof Known known && known.offset == part.offset()) {
+            return known.reader;
+        }
+        LineFormat reader = readerFor(log);
+        search(part.file(), part.offset(), reader);
+        return reader;
+    }
+
+    private static void search(LogFile file, long end, LineFormat reader) throws IOException {
+        for (long at = 0; at < end; ) {
+            int length = (int) Math.min(end - at, LineBoundaries.BATCH_BYTES);
+            byte[] lines = LineBoundaries.whole(file.content().read(at, length));
+            LineBoundaries.forwards(lines).forEach(reader::noteIfHeader);
+            at += lines.length > 0 ? lines.length : length;
+        }
+    }
+}
