@@ -69,9 +69,10 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans = new SharedPlans(fleet, parts.store(), finals, windowStore.siteNumbers());
         changed = new ChangedWindowPolicy(
                 fleet, finals, claims.sent(), links.membership().diskLosses());
-        expiry = new WindowExpiry(sharedPlans, finals, links, changed);
+
         gate = new CatchUpAnswerGate(links);
         publisher = new FinalPublisher(fleet, links, finals, claims, changed);
+        expiry = new WindowExpiry(sharedPlans, finals, links, changed, publisher::isSureOfFleet);
         copies = new PeerCopyCoordinator(parts, windowStore, links, finals, expiry, publisher);
         rollCall = new WindowSitesFinder(fleet, windowStore, links);
         long heapBytes = parts.capacity().heapBytes();
@@ -289,8 +290,7 @@ public final class AnswerComponents implements AnswerMessageListener {
             }
         }
         if (clock.hearsAnySite(now)) {
-            // The fleet on an old disk may have a retention that has since been made longer.
-            if (publisher.isSureOfFleet()) {
+            if (expiry.knowsRetention()) {
                 expiry.tidy(fleet.finalsMillis(), time, now);
             }
             links.deactivateSilent(retiredSites().and(site -> time >= site.since()), now);
@@ -305,6 +305,11 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** What the unfinished windows need of any site. Use it at once. */
     public Function<SiteReceiver, SiteObligations> surveySites(Now now) {
         return needs.survey(clock.time(), now);
+    }
+
+    /** See {@link WindowExpiry#knowsRetention}. */
+    public boolean knowsRetention() {
+        return expiry.knowsRetention();
     }
 
     public SharedPlans plans() {

@@ -95,7 +95,7 @@ public final class AnswerReader {
                     "the query's windows start at " + definition.windows().first() + " and then every "
                             + definition.windows().slide() + " ms"));
         }
-        if (expiry.verdictOn(query, window).orElse(null) instanceof AnswerReply.Expired verdict) {
+        if (expiry.verdictOn(query, window).orElse(null) instanceof AnswerReply verdict) {
             return CompletableFuture.completedFuture(verdict);
         }
         PendingAnswer pending = query.sharedPlan().pendingAnswers().get(window);

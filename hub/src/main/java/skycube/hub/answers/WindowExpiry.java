@@ -2,6 +2,7 @@ package skycube.hub.answers;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
@@ -21,22 +22,51 @@ final class WindowExpiry {
     private static final AnswerReply.Expired DELETED =
             new AnswerReply.Expired("that window has expired, and a longer retention does not bring it back");
 
+    private static final AnswerReply IN_DOUBT = new AnswerReply.NotYet(
+            "that window has probably expired, but this hub may have missed a longer retention; ask the other hub");
+
     private final SharedPlans sharedPlans;
     private final FinalAnswerStore finals;
     private final LinkState links;
     private final ChangedWindowPolicy changed;
+    private final BooleanSupplier isSureOfFleet;
 
-    WindowExpiry(SharedPlans sharedPlans, FinalAnswerStore finals, LinkState links, ChangedWindowPolicy changed) {
+    WindowExpiry(
+            SharedPlans sharedPlans,
+            FinalAnswerStore finals,
+            LinkState links,
+            ChangedWindowPolicy changed,
+            BooleanSupplier isSureOfFleet) {
+        this.isSureOfFleet = isSureOfFleet;
         this.changed = changed;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.links = links;
     }
 
+    /**
+     * Whether this hub can have missed no change that made the retention longer. A site that may itself be on old folders cannot vouch
+     * for that.
+     */
+    boolean knowsRetention() {
+        return isSureOfFleet.getAsBoolean()
+                && (links.hasPeersCatalog()
+                        || links.sites().active().stream()
+                                .map(receiver -> receiver.site().name())
+                                .filter(links.sites()::isVoter)
+                                .allMatch(site ->
+                                        links.membership().finalsHeldAfter(site).isEmpty()));
+    }
+
     /** Empty if the query has that window, or still owes it. */
-    Optional<AnswerReply.Expired> verdictOn(LiveQueryState query, Span window) {
-        if (!query.sharedPlan().pendingAnswers().containsKey(window) && query.expiresAt(window) <= sealed()) {
+    Optional<AnswerReply> verdictOn(LiveQueryState query, Span window) {
+        boolean isTooOld =
+                !query.sharedPlan().pendingAnswers().containsKey(window) && query.expiresAt(window) <= sealed();
+        if (isTooOld && (window.end() <= query.expiredBy() || knowsRetention())) {
             return Optional.of(tooOld(query.sharedPlan()));
+        }
+        if (isTooOld && !finals.has(query.sharedPlan().plan().fingerprint(), window) && !query.hasGivenUp(window)) {
+            return Optional.of(IN_DOUBT);
         }
         if (window.end() <= query.expiredBy()) {
             return Optional.of(DELETED);
