@@ -201,10 +201,14 @@ public final class AnswerComponents implements AnswerMessageListener {
         gate.setRemovedAt(time);
     }
 
-    /** Discards the finals of the windows that end after that time. They are then copied from the other hub, or made again. */
-    public void discardFinalsAfter(long time) {
+    /**
+     * Discards the finals of the windows that end after that time. They are then copied from the other hub, or made again.
+     *
+     * @param claimedThrough the other hub does not honour this one's claims for a query that was added later
+     */
+    public void discardFinalsAfter(long time, long claimedThrough) {
         disconnectFollowers();
-        sharedPlans.startOver();
+        sharedPlans.startOver(claimedThrough);
         claims.onFinalsLost();
         finals.deleteEndingAfter(time);
     }

@@ -205,10 +205,18 @@ public final class SharedPlans implements KnownViews {
 
     /** Forgets how far the queries have become final, so that all their windows are opened again. */
     void startOver() {
+        startOver(Long.MAX_VALUE);
+    }
+
+    /** @param inheritsBefore a query that was added at this time or later keeps no final of a window that has been changed */
+    void startOver(long inheritsBefore) {
         List<QueryDefinition> live =
                 queries.values().stream().map(LiveQueryState::definition).toList();
         update(live, List.of());
-        update(List.of(), live);
+        live.stream().filter(query -> query.createdAt() < inheritsBefore).forEach(query -> add(query, false));
+        live.stream()
+                .filter(query -> query.createdAt() >= inheritsBefore)
+                .forEach(query -> add(query, !query.isLookBack()));
     }
 
     /** A query that is in both lists has only been signed anew, and goes on as it is. */

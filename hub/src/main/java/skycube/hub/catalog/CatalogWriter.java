@@ -38,6 +38,7 @@ public final class CatalogWriter {
     /** The newest deletions keep their tombstones, by which a repeated DELETE is told from a new one. */
     private static final int TOMBSTONES_KEPT = 1_000;
 
+    private final String self;
     private final HubCatalogStore catalogStore;
     private final LinkComponents links;
     private final AnswerComponents answers;
@@ -58,6 +59,7 @@ public final class CatalogWriter {
             AnswerComponents answers,
             Supplier<Now> polledAt) {
 
+        self = parts.name();
         this.catalogStore = catalogStore;
         this.links = links;
         this.answers = answers;
@@ -82,8 +84,15 @@ public final class CatalogWriter {
                     .update(
                             Catalog.livePartsOf(after.removedSince(before)),
                             Catalog.livePartsOf(after.addedSince(before)),
-                            links.membership().diskLosses().atThisHub());
+                            unaskedBefore());
         }
+    }
+
+    /** Before this time, the other hub may have made windows anew without asking this folder for their finals. */
+    private long unaskedBefore() {
+        return links.sites().fleet().hub(self).isEmpty()
+                ? Long.MAX_VALUE
+                : links.membership().diskLosses().atThisHub();
     }
 
     /** See {@link CatalogUpToDateCheck#isGivenUp}. */

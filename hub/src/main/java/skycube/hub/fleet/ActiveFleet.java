@@ -21,6 +21,7 @@ import skycube.wire.FleetSite;
 import skycube.wire.FormatVersions;
 import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.vote.FinalWindowClaims;
 
 /** The version of the fleet that this hub goes by. It stores each new one, and brings the hub's parts in line with it. */
 public final class ActiveFleet {
@@ -107,8 +108,10 @@ public final class ActiveFleet {
                         && next.schema().founding().equals(fleet.schema().founding()))) {
             // A hidden hub may have made an override of its own, so either version can have a change that the other
             // lacks.
-            long sameUntil = Math.min(next.firstDifferenceFrom(fleet), fleet.firstDifferenceFrom(next));
-            answers.discardFinalsAfter(isSameCluster ? sameUntil : Long.MIN_VALUE);
+            long claimed = claimedThrough(next);
+            long soundUntil =
+                    Math.min(Math.max(next.firstDifferenceFrom(fleet), claimed), fleet.firstDifferenceFrom(next));
+            answers.discardFinalsAfter(isSameCluster ? soundUntil : Long.MIN_VALUE, claimed);
             forgetSitesThatCountAgain(name -> next.site(name).filter(_ -> isSameCluster));
         }
         write(store, KEY, next);
@@ -137,6 +140,15 @@ public final class ActiveFleet {
         return next.foundedAt() == fleet.foundedAt()
                 && hasSelf()
                 && next.hub(self).equals(fleet.hub(self));
+    }
+
+    /** How far that version carries this hub's claims. The other hub has made no such window anew, and may lack its final. */
+    private long claimedThrough(Fleet next) {
+        return claims.sent().all().byClaimant().keySet().stream()
+                .filter(claimant -> claimant != FinalWindowClaims.UNKNOWN_CLAIMANT)
+                .mapToLong(claimant -> next.claims().madeBy(claimant).end())
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** The window store does not remember which windows it has cleared after a site left, so none of those may rest on its old reports. */

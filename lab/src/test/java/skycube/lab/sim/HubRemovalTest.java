@@ -7,6 +7,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.SiteLocation;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
@@ -69,13 +71,63 @@ class HubRemovalTest {
     }
 
     @Test
-    void aHubThatIsAddedAgainGivesNoOpenAnswerInPlaceOfAFinalThatItHasDiscarded() {
+    void aHubThatIsAddedAgainGivesNoOpenAnswerInPlaceOfAFinalThatItMayHaveDiscarded() {
         writeOffWhileWestIsRemoved();
 
-        assertThat(hubs.read(WEST, "all", 25)).isInstanceOf(AnswerReply.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 110)).isInstanceOf(AnswerReply.NotYet.class);
         hubs.join("east", "west");
         hubs.run(20);
-        assertThat(hubs.answer(WEST, "all", 25).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "all", 110).isFinal()).isTrue();
+    }
+
+    @Test
+    void itKeepsTheFinalsThatItHadClaimedSinceTheyMayBeTheOnlyCopies() {
+        writeOffWhileWestIsRemoved();
+        List<Answer.Coverage> shown = hubs.answer(EAST, "all", 25).sites();
+
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.join("east", "west");
+        hubs.run(40);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.isFinal(hub, "all", 25)).isTrue();
+            assertThat(hubs.answer(hub, "all", 25).sites()).hasSize(3).isEqualTo(shown);
+        }
+    }
+
+    @ParameterizedTest(name = "the removed hub runs meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void aQueryThatWasAddedWhileItWasRemovedInheritsNoneOfThose(boolean runs) {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.runUntil(50);
+        hubs.machine(WEST).kill();
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.stopSite(1);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(25), now));
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        if (!runs) {
+            hubs.machine(WEST).kill();
+        }
+        hubs.call(EAST, (hub, now) -> hub.delete("all", OptionalLong.empty(), now));
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.run(20);
+        var again =
+                new QueryRequest("again", TwoHubs.COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(25)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(again, now));
+        hubs.run(30);
+
+        edit(file -> TopologyEdits.withHubs(file, List.of("east", "west")));
+        if (!runs) {
+            hubs.machine(WEST).start();
+        }
+        hubs.run(30);
+
+        assertThat(hubs.answer(WEST, "again", 25).sites())
+                .hasSize(2)
+                .isEqualTo(hubs.answer(EAST, "again", 25).sites());
     }
 
     @Test
