@@ -34,7 +34,7 @@ public final class QueryDeleter {
     public CompletableFuture<DeletionResult> delete(
             String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, Now now) {
         QueryDefinition known = targetOf(name, id);
-        if (known != null && (id.isPresent() || writer.upToDateCheck().wasSharedWithOtherHub(known))) {
+        if (known != null && (id.isPresent() || knowsOtherHubsHolder(known))) {
             return deleteAsKnown(name, id, mayDelete, now);
         }
         if (known != null) {
@@ -49,6 +49,12 @@ public final class QueryDeleter {
                 .thenCompose(isCurrent -> isCurrent
                         ? deleteAsKnown(name, id, mayDelete, polledAt.get())
                         : CompletableFuture.completedFuture(inDoubt));
+    }
+
+    /** Whether the other hub can have given that query's name to none that this hub has not heard of. */
+    private boolean knowsOtherHubsHolder(QueryDefinition query) {
+        return writer.upToDateCheck().wasSharedWithOtherHub(query)
+                || catalogStore.names().isContested(query.name());
     }
 
     /** A hub may have lost the query with its disk. Completes with true once no site can still bring it back. */

@@ -106,6 +106,18 @@ class QueryNamesTest {
     }
 
     @Test
+    void aHubThatHasHeardOfTheYoungerQueryFromASiteDeletesTheOlderByName() {
+        clash();
+        hubs.join("east", "s0", "s1");
+        hubs.run(20);
+
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+
+        hubs.reconnect(EAST);
+        assertBothList("q~ " + SECOND);
+    }
+
+    @Test
     void bothQueriesCanBeDeletedByTheNamesThatAreListed() {
         clash();
         hubs.reconnect(EAST);
