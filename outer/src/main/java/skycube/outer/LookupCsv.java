@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -18,16 +19,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a lookup's CSV, as RFC 4180 has it. An empty field is null. */
 final class LookupCsv implements Iterator<List<@Nullable String>> {
-    private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.SKIP_EMPTY_LINES);
+    private static final CsvFactory CSV = new CsvFactory();
+
+    /** With this feature, Jackson also drops the spaces at the start of each line. */
+    private static final CsvFactory TRIMMING_CSV = new CsvFactory().enable(CsvParser.Feature.SKIP_EMPTY_LINES);
+
+    /** By their numbers from 1, the lines that have only spaces, or nothing. */
+    private final BitSet blankLines = new BitSet();
 
     private final CsvParser parser;
     private @Nullable List<@Nullable String> next;
     private int nextLine;
     private int line;
 
-    LookupCsv(String text) {
+    LookupCsv(String text, boolean keepsLeadingSpaces) {
+        Iterator<String> lines = text.lines().iterator();
+        for (int number = 1; lines.hasNext(); number++) {
+            blankLines.set(number, lines.next().chars().allMatch(character -> character == ' '));
+        }
         try {
-            parser = CSV.createParser(text);
+            parser = (keepsLeadingSpaces ? CSV : TRIMMING_CSV).createParser(text);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -67,6 +78,17 @@ final class LookupCsv implements Iterator<List<@Nullable String>> {
     }
 
     private @Nullable List<@Nullable String> read() {
+        List<@Nullable String> row;
+        do {
+            row = readLine();
+        } while (row != null
+                && row.size() <= 1
+                && blankLines.get(nextLine)
+                && row.stream().allMatch(field -> field == null || field.isBlank()));
+        return row;
+    }
+
+    private @Nullable List<@Nullable String> readLine() {
         try {
             if (parser.nextToken() != JsonToken.START_ARRAY) {
                 return null;

@@ -30,18 +30,26 @@ import skycube.outer.tree.Trees;
  * reads it otherwise. It is immutable, and keeps only its compressed content.
  *
  * <pre>
- * content  the number of rows; the columns, each a name, a type and whether it is unique; the CSV in UTF-8, deflated
+ * content  the number of rows; the columns, each a name, a type and whether it is unique; the CSV in UTF-8, deflated;
+ *          a flag, if a line begins with a space. Release 0.2 wrote none and dropped such spaces, and its uploads are still read so
  * </pre>
  */
 public final class LookupTable implements TableCatalog.Entry {
     public static final int MAX_CSV_BYTES = 16 << 20;
     private static final int MAX_COLUMNS = 256;
 
-    private record Heading(String name, LookupType type, boolean isUnique) {}
+    /** @param isUnique whether no text comes twice */
+    private record Heading(String name, LookupType type, boolean isUnique) {
+        /** The other types have several texts for one value, such as 1 and 1.0. */
+        boolean hasUniqueValues() {
+            return isUnique && (type == LookupType.VARCHAR || type == LookupType.BIGINT || type == LookupType.DATE);
+        }
+    }
 
     private final long rowCount;
     private final List<Heading> headings;
     private final byte[] deflated;
+    private final boolean keepsLeadingSpaces;
     private final String version;
 
     /** @param content what {@link #encode} gave */
@@ -50,12 +58,14 @@ public final class LookupTable implements TableCatalog.Entry {
         rowCount = in.varint();
         headings = in.list(() -> new Heading(in.text(), LookupType.valueOf(in.text()), in.flag()));
         deflated = in.bytes();
+        keepsLeadingSpaces = in.remaining() > 0;
         version = HexFormat.of().toHexDigits(Digest.of(content));
     }
 
     /** @throws IllegalArgumentException if the file is not CSV with a header, saying where */
     public static byte[] encode(byte[] file) {
-        var csv = new LookupCsv(LookupCsv.decode(file));
+        String text = LookupCsv.decode(file);
+        var csv = new LookupCsv(text, true);
         List<String> names = namesIn(csv);
         List<ColumnSurvey> surveys = names.stream().map(_ -> new ColumnSurvey()).toList();
         long rows = 0;
@@ -72,7 +82,8 @@ public final class LookupTable implements TableCatalog.Entry {
         for (int place = 0; place < names.size(); place++) {
             out.text(names.get(place)).text(surveys.get(place).type().name()).flag(surveys.get(place).isUnique);
         }
-        return out.bytes(deflate(file)).toArray();
+        out.bytes(deflate(file));
+        return (text.lines().anyMatch(line -> line.startsWith(" ")) ? out.flag(true) : out).toArray();
     }
 
     public long rowCount() {
@@ -98,7 +109,7 @@ public final class LookupTable implements TableCatalog.Entry {
     @Override
     public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
         return () -> {
-            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()));
+            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()), keepsLeadingSpaces);
             return StreamSupport.stream(lines.spliterator(), false)
                     .skip(1)
                     .<List<?>>map(this::typed)
@@ -113,7 +124,7 @@ public final class LookupTable implements TableCatalog.Entry {
 
     @Override
     public boolean isUnique(String column) {
-        return headings.stream().anyMatch(heading -> heading.name().equals(column) && heading.isUnique());
+        return headings.stream().anyMatch(heading -> heading.name().equals(column) && heading.hasUniqueValues());
     }
 
     private List<@Nullable Object> typed(List<@Nullable String> fields) {

@@ -41,6 +41,30 @@ class LookupTableTest {
     }
 
     @Test
+    void aSpaceAtTheStartOfALineIsPartOfItsValue() {
+        LookupTable table = tableOf("\nk,n\na,1\n\n  \r\n a,2\n\"x\n\ny\",3\n ");
+
+        assertThat(rowsOf(table)).containsExactly(List.of("a", 1L), List.of(" a", 2L), List.of("x\n\ny", 3L));
+        assertThat(rowsOf(tableOf("k\n 1\n\"\"\n\n\" \"\n")))
+                .containsExactly(List.of(" 1"), Arrays.asList((Object) null), List.of(" "));
+    }
+
+    @Test
+    void anUploadOfTheLastReleaseKeepsItsMeaning() {
+        byte[] content = LookupTable.encode("k\n a\n".getBytes(UTF_8));
+
+        assertThat(rowsOf(new LookupTable(Arrays.copyOf(content, content.length - 1))))
+                .containsExactly(List.of("a"));
+    }
+
+    @Test
+    void twoSpellingsOfOneValueAreNotUnique() {
+        LookupTable table = tableOf("n,t\n1,2027-01-01 00:00:00\n1.0,2027-01-01T00:00:00\n");
+
+        assertThat(List.of(table.isUnique("n"), table.isUnique("t"))).containsExactly(false, false);
+    }
+
+    @Test
     void aColumnIsUniqueOnlyIfNoValueComesTwice() {
         LookupTable table = tableOf("a,b\n1,x\n2,x\n");
 
