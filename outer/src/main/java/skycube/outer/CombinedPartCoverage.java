@@ -56,6 +56,15 @@ public final class CombinedPartCoverage {
         return hasOneHistory() && bySite.keySet().stream().allMatch(this::isAtOnePosition);
     }
 
+    /** Whether that part covers all the records that the whole claims, so that all its bounds hold. */
+    boolean isCurrent(Answer part) {
+        Map<String, Long> through = part.sites().stream().collect(Collectors.toMap(Coverage::site, Coverage::through));
+        return recordsThrough.entrySet().stream()
+                .allMatch(site -> through.get(site.getKey()) instanceof Long own
+                        ? own >= site.getValue()
+                        : !part.missing().contains(site.getKey()));
+    }
+
     /** Whether the parts differ only in the positions of sites that are in reach, so that their next reports may mend that. */
     public boolean awaitsReport() {
         return !isShared() && hasOneHistory() && missing().stream().allMatch(this::isAtOnePosition);
@@ -93,6 +102,13 @@ public final class CombinedPartCoverage {
                                 !writtenOff.contains(site) && (recordsThrough.containsKey(site) || !isLacking(site)))
                         .map(this::merged)
                         .toList();
+    }
+
+    List<String> sitesWithoutRecords() {
+        return sites().stream()
+                .map(Coverage::site)
+                .filter(site -> !recordsThrough.containsKey(site))
+                .toList();
     }
 
     List<String> missing() {

@@ -2,7 +2,7 @@ package skycube.outer;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
@@ -18,7 +18,7 @@ public final class OuterRows implements Rows {
     private final ResultTable result;
     private final CutQuery cut;
     private final boolean isExact;
-    /** The main part's rows. It is null if the result is exact, or if the parts cover different positions. */
+    /** The main part's rows. It is null if the result is exact, or if that part is behind another. */
     private final @Nullable Rows part;
 
     private OuterRows(ResultTable result, CutQuery cut, boolean isExact, @Nullable Rows part) {
@@ -98,33 +98,36 @@ public final class OuterRows implements Rows {
                 ? part.page(place.intValue(), 1).getFirst()
                 : null;
         var shown = new ArrayList<Row.Value>();
-        boolean maybe = !isExact && (!followsPart() || (source != null && source.maybe()));
         for (CutQuery.Output column : cut.columns()) {
             Object value = values.get(shown.size());
-            Optional<Row.Value> known = isExact ? Optional.of(exact(value)) : bounded(column, value, values, source);
-            shown.add(known.orElseGet(() -> new Row.Bounded(number(value), null, null)));
-            maybe |= known.isEmpty();
+            shown.add(isExact ? exact(value) : bounded(column, value, values, source));
         }
-        return new Row(shown, maybe);
+        return new Row(shown, !isExact && !isSure(values, source));
+    }
+
+    private boolean isSure(List<@Nullable Object> values, @Nullable Row source) {
+        int column = cut.membership().sureColumn();
+        return (0 < column && column < values.size() && Objects.equals(values.get(column), true))
+                || (followsPart() && (source == null ? !cut.membership().hasRowColumn() : !source.maybe()));
     }
 
     private static Row.Value exact(@Nullable Object value) {
         return new Row.Exact(value instanceof JsonValue(String text) ? new Row.Json(text) : value);
     }
 
-    /** It is empty if no bounds can be carried to that column. */
-    private static Optional<Row.Value> bounded(
+    /** The row lacks its ends if the SQL for them has failed. */
+    private static Row.Value bounded(
             CutQuery.Output column, @Nullable Object value, List<@Nullable Object> row, @Nullable Row source) {
         if (column.bounds() == CutQuery.Bounds.KEY) {
-            return Optional.of(exact(value));
+            return exact(value);
         }
         if (column.bounds() == CutQuery.Bounds.OF_PART && source != null) {
-            return Optional.of(source.values().get(column.partColumn()));
+            return source.values().get(column.partColumn());
         }
         int ends = column.endsColumn();
-        return ends < 0
-                ? Optional.empty()
-                : Optional.of(new Row.Bounded(number(value), number(row.get(ends)), number(row.get(ends + 1))));
+        return ends < 0 || ends >= row.size()
+                ? new Row.Bounded(number(value), null, null)
+                : new Row.Bounded(number(value), number(row.get(ends)), number(row.get(ends + 1)));
     }
 
     private static @Nullable Number number(@Nullable Object value) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
@@ -16,6 +17,7 @@ import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.PartBoundsColumns;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
@@ -33,10 +35,6 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
     /** A page is rendered a row at a time at least, and as JSON a row can be six times as long. */
     private static final long MAX_ROW_BYTES = 1 << 20;
 
-    private static boolean coverOnePosition(List<Answer> parts) {
-        return new CombinedPartCoverage(parts).isShared();
-    }
-
     /** @param session it has the cut's other tables */
     Answer answer(DuckDbSession session, Span window, List<Answer> parts) {
         return answer(window, parts, rows(session, window, parts));
@@ -45,19 +43,29 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
     /** SQL that fails on estimates may well succeed on the truth, so it then gives no rows instead of an error. */
     public OuterRows rows(DuckDbSession session, Span window, List<Answer> parts) {
         if (isExact(parts)) {
-            return OuterRows.exact(run(session, window, parts, cut.outer()), cut);
+            loadAll(session, window, parts, cut.outer());
+            return OuterRows.exact(run(session, cut.outer()), cut);
         }
-        if (!new CombinedPartCoverage(parts).hasOneHistory()) {
+        var coverage = new CombinedPartCoverage(parts);
+        if (!coverage.hasOneHistory()) {
             return OuterRows.unknown(cut);
         }
+        loadAll(session, window, parts, cut.outer() + cut.boundedOuter());
+        // An end may overflow where its value does not.
+        return runOnEstimates(session, cut.boundedOuter())
+                .or(() -> runOnEstimates(session, cut.outer()))
+                .map(result -> OuterRows.bounded(
+                        result,
+                        cut,
+                        coverage.isCurrent(mainOf(parts)) ? mainOf(parts).rows() : null))
+                .orElseGet(() -> OuterRows.unknown(cut));
+    }
+
+    private static Optional<ResultTable> runOnEstimates(DuckDbSession session, String sql) {
         try {
-            String sql = cut.boundedOuter().isEmpty() ? cut.outer() : cut.boundedOuter();
-            return OuterRows.bounded(
-                    run(session, window, parts, sql),
-                    cut,
-                    coverOnePosition(parts) ? mainOf(parts).rows() : null);
+            return sql.isEmpty() ? Optional.empty() : Optional.of(run(session, sql));
         } catch (SqlException _) {
-            return OuterRows.unknown(cut);
+            return Optional.empty();
         }
     }
 
@@ -81,24 +89,32 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                 List.of(),
                 List.of(),
                 coverage.missingBecause(),
-                List.of());
+                coverage.sitesWithoutRecords());
     }
 
     private static boolean isExact(List<Answer> parts) {
-        return coverOnePosition(parts) && parts.stream().allMatch(Answer::exact);
+        return new CombinedPartCoverage(parts).isShared() && parts.stream().allMatch(Answer::exact);
     }
 
     void load(DuckDbSession session, int part, Answer answer) {
+        load(session, part, answer, false);
+    }
+
+    private void load(DuckDbSession session, int part, Answer answer, boolean hasBounds) {
+        var columns = new ArrayList<>(CutQuery.columnsOfPart(plans.get(part)));
+        columns.addAll(hasBounds ? PartBoundsColumns.of(plans.get(part)) : List.of());
         Iterable<List<?>> values =
-                () -> new PartRows(answer.rows(), cut.merges().get(part));
-        session.load(new Table("", CutQuery.tableOfPart(part), CutQuery.columnsOfPart(plans.get(part)), values));
+                () -> new PartRows(answer.rows(), cut.merges().get(part), hasBounds);
+        session.load(new Table("", CutQuery.tableOfPart(part), columns, values));
     }
 
     private Answer mainOf(List<Answer> parts) {
         return parts.get(cut.membership().part());
     }
 
-    private ResultTable run(DuckDbSession session, Span window, List<Answer> parts, String sql) {
+    /** Loads the tables that that SQL reads. */
+    private void loadAll(DuckDbSession session, Span window, List<Answer> parts, String sql) {
+        var coverage = new CombinedPartCoverage(parts);
         if (sql.contains(CutQuery.NOW_TABLE)) {
             session.load(new Table(
                     "",
@@ -107,16 +123,24 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                     List.of(List.of(window.end()))));
         }
         for (int part = 0; part < parts.size(); part++) {
-            load(session, part, parts.get(part));
+            // A part that is behind the others says nothing of the records that it has yet to cover.
+            boolean isCurrent = coverage.isCurrent(parts.get(part));
+            load(
+                    session,
+                    part,
+                    parts.get(part),
+                    isCurrent && cut.merges().get(part).isEmpty() && PartBoundsColumns.areReadBy(sql, part));
             if (sql.contains(CutQuery.tableOfWithheld(part))) {
-                // A part that is behind the others says nothing of the records that it has yet to cover.
                 session.load(new Table(
                         "",
                         CutQuery.tableOfWithheld(part),
                         CutQuery.columnsOfPart(plans.get(part)),
-                        coverOnePosition(parts) ? List.of(withheldOf(parts.get(part), plans.get(part))) : List.of()));
+                        isCurrent ? List.of(withheldOf(parts.get(part), plans.get(part))) : List.of()));
             }
         }
+    }
+
+    private static ResultTable run(DuckDbSession session, String sql) {
         try {
             return session.query(sql, MAX_ROW_BYTES);
         } catch (DuckDbException e) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.OutputMergeRule;
+import skycube.outer.cut.PartBoundsColumns;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -19,11 +20,16 @@ import skycube.sql.Rows;
 final class PartRows implements Iterator<List<?>> {
     private final Iterator<Row> rows;
     private final List<OutputMergeRule> merges;
+    private final boolean hasBounds;
     private @Nullable List<@Nullable Object> next;
     private long place;
 
-    /** @param merges see {@link CutQuery#merges} */
-    PartRows(Rows part, List<OutputMergeRule> merges) {
+    /**
+     * @param merges see {@link CutQuery#merges}
+     * @param hasBounds whether to add the {@link PartBoundsColumns}
+     */
+    PartRows(Rows part, List<OutputMergeRule> merges, boolean hasBounds) {
+        this.hasBounds = hasBounds;
         this.rows = part.iterator();
         this.merges = merges;
         advance();
@@ -59,6 +65,9 @@ final class PartRows implements Iterator<List<?>> {
             values.add(countsRows && value.shown() instanceof Long count ? (Object) Math.min(count, 1) : value.shown());
         }
         values.add(place++);
+        if (hasBounds) {
+            PartBoundsColumns.addValues(row, values);
+        }
         return values;
     }
 

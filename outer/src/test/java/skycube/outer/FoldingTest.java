@@ -176,7 +176,7 @@ class FoldingTest {
     })
     void aThresholdFromALookupIsAnUpperLimitOnlyIfMoreRecordsCanBreakIt(String having, boolean isUpperLimit)
             throws Exception {
-        CutQuery cut = Oracle.cut(
+        CutQuery cut = Oracle.standingCut(
                 "SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING " + having);
 
         assertThat(cut.membership().hasUpperLimit()).isEqualTo(isUpperLimit);
@@ -202,7 +202,7 @@ class FoldingTest {
         true  | SELECT owner FROM owners LEFT JOIN requests USING (domain) WHERE status IS NULL GROUP BY 1
         """)
     void aRuleWaitsForCompleteWindowsOnlyIfWantOfRecordsCanMakeItTrue(boolean waits, String sql) throws Exception {
-        assertThat(Oracle.cut(sql).membership().hasUpperLimit()).isEqualTo(waits);
+        assertThat(Oracle.standingCut(sql).membership().hasUpperLimit()).isEqualTo(waits);
     }
 
     @Test
@@ -233,7 +233,7 @@ class FoldingTest {
         List<Row> regrouped = Oracle.rowsOf(oracle.answer("SELECT status % 2, count(*) FROM requests GROUP BY 1"));
 
         assertThat(aligned)
-                .allMatch(Row::maybe)
+                .noneMatch(Row::maybe)
                 .allMatch(row -> row.values().getLast().equals(new Row.Bounded(null, null, null)));
         assertThat(aligned).anyMatch(row -> row.values().get(1) instanceof Row.Bounded(var _, Number _, Number _));
         assertThat(regrouped)

@@ -21,6 +21,7 @@ import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableCatalog;
 import skycube.sql.Plan;
 import skycube.sql.Row;
@@ -108,6 +109,13 @@ public final class Oracle {
     public static CutQuery cut(String sql) throws InterruptedException {
         return new Oracle(0, 0)
                 .product.describe(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
+    }
+
+    static CutQuery standingCut(String sql) throws InterruptedException {
+        try (var session = POOL.open(TIMEOUT_MILLIS, () -> false)) {
+            return QueryCutter.standing(session, Schema.CDN, CATALOG, sql, _ -> true)
+                    .cut();
+        }
     }
 
     Answer answer(String sql) throws InterruptedException {

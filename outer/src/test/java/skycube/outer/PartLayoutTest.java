@@ -78,7 +78,7 @@ class PartLayoutTest {
                 .answer(Plan.compile(Schema.CDN, cut.parts().getFirst()), PlainSites.SPAN);
 
         assertThat(part.rows().count()).isGreaterThan(1_000);
-        assertThat(new PartRows(part.rows(), cut.merges().getFirst()))
+        assertThat(new PartRows(part.rows(), cut.merges().getFirst(), false))
                 .toIterable()
                 .hasSize(3);
     }

@@ -200,7 +200,7 @@ public final class PlainSites implements PartAnswerSource {
         return wider;
     }
 
-    /** Some groups have withheld a part of their counts and sums, or all. */
+    /** Some groups have withheld a part of their counts and sums, or all, and know their percentiles only roughly. */
     private BoundedGroups blurred(Plan plan, BoundedGroups exact) {
         long[][] low = Stream.of(exact.low()).map(long[]::clone).toArray(long[][]::new);
         long[][] high = Stream.of(exact.low()).map(long[]::clone).toArray(long[][]::new);
@@ -214,6 +214,10 @@ public final class PlainSites implements PartAnswerSource {
                 if (isBlurred && slot < folds.size() && folds.get(slot).isAdditive()) {
                     low[slot][row] = Math.max(0, low[slot][row] - blur.nextInt(3));
                     high[slot][row] += blur.nextInt(4);
+                }
+                if (isBlurred && slot >= folds.size()) {
+                    low[slot][row] -= low[slot][row] / 8;
+                    high[slot][row] += high[slot][row] / 8;
                 }
                 most[slot] = low[0][row] == 0 ? Math.max(most[slot], high[slot][row]) : most[slot];
             }

@@ -177,3 +177,24 @@ SELECT section, count(*) FROM requests WHERE domain IS NULL OR NOT (bytes > 100 
 SELECT status_class, sum(coalesce(bytes, 7)), sum(bytes + latency_us) FROM requests WHERE domain NOT IN ('a.com', '') AND latency_us >= 0 GROUP BY 1
 SELECT domain, status + 1, count(*) FROM requests GROUP BY domain, status HAVING domain <> 'a.com' OR NOT status = 200
 SELECT coalesce(domain, 'none'), count(DISTINCT status), countif(status IS DISTINCT FROM 200), sum(CASE WHEN bytes > 9 THEN 1 ELSE 2 END) FROM requests GROUP BY 1
+
+-- Forms that are close to one which is rewritten, and mean something else.
+SELECT trunc(epoch(ts), 1) AS t, trunc(epoch(ts) / 60, 2), count(*) FROM requests GROUP BY ALL
+SELECT trunc(epoch(ts) / 60, 2), count(*) FROM requests GROUP BY ALL
+SELECT mode() WITHIN GROUP (ORDER BY status) FROM requests
+SELECT site, bytes.sum() FROM requests GROUP BY site
+SELECT domain.upper() AS d, count(*) FROM requests WHERE path.starts_with('/a') GROUP BY d
+SELECT count(*) FROM requests WHERE bytes.round(-1) > 0
+SELECT count(*) FROM requests r WHERE r.status.greatest(latency_us, 300) > 400
+SELECT time_bucket(INTERVAL 1 MINUTE, ts, INTERVAL '20 seconds') AS t, count(*) FROM requests GROUP BY t
+SELECT time_bucket(INTERVAL 1 MONTH, event_ts, INTERVAL 7 HOUR) AS t, count(*) FROM requests GROUP BY t
+SELECT strftime(ts, '%Y%m%d%H%M%S%g') AS t, count(*) FROM requests GROUP BY t
+SELECT date_part('milliseconds', ts) AS t, date_part('epoch', ts), count(*) FROM requests GROUP BY ALL
+SELECT count(*) FROM requests WHERE 1000 // (status - 300) > 2 OR 1000 - status > 700
+SELECT count(*) FROM requests WHERE epoch(ts::TIME) > 30 AND year(event_ts) > 2026
+SELECT sum(-bytes), min(-status), max(100 - status), quantile_disc(-latency_us, 0.3), quantile_disc(latency_us, -0.3) FROM requests
+SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY latency_us DESC NULLS FIRST), sum(bytes ORDER BY ts), min(status, 2) FROM requests
+SELECT count(*) FROM requests WHERE path LIKE '/a$_b%' ESCAPE '$' OR regexp_matches(domain, 'b.com', 'i') OR domain NOT ILIKE '%COM'
+SELECT max(m), sum(n) FILTER (WHERE site = 'fra') FROM (SELECT site, path, max(bytes) FILTER (WHERE status = 500) AS m, count(*) AS n FROM requests GROUP BY ALL)
+SELECT count(*) FROM requests WHERE greatest(domain, 'b' COLLATE nocase) = 'b'
+SELECT sum(status // 100), sum(bytes % 7), avg(status::BOOLEAN::INTEGER), sum((status / 7)::DECIMAL(9, 1)) FROM requests

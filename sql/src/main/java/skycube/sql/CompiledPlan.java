@@ -116,7 +116,7 @@ record CompiledPlan(
 
     @Override
     public boolean hasUpperLimit() {
-        return PlanUpperLimitDetector.areIn(this);
+        return PlanGrowth.hasUpperLimit(this);
     }
 
     @Override

@@ -51,6 +51,7 @@ final class AggregateFormulas {
                 .orElse(Optional.of(RecordPredicate.TRUE))
                 .flatMap(filter -> childrenOf(call).isEmpty()
                         ? Optional.of(SiteAggregate.count(filter).node())
+                                .filter(_ -> functionOf(call).matches("count(_star)?"))
                         : withArguments(call, filter));
     }
 

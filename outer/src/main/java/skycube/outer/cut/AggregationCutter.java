@@ -5,10 +5,10 @@ import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.ofBoundedSize;
 import static skycube.outer.tree.Trees.rewrite;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -142,25 +142,62 @@ final class AggregationCutter {
         boolean hasRowColumn = hasBounds && isAligned && selection.distinct().isEmpty();
         boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
         List<JsonNode> items = isWhole ? Field.values(selection.items()) : List.of();
-        var bounds = new ArrayList<>(items.stream()
+        List<ColumnBounds> bounds = items.stream()
                 .map(item -> boundsOf(item, hasRowColumn, tables.mainTable()))
-                .toList());
+                .toList();
         JsonNode draft = writer.draft(folding, dropsLimit, hasRowColumn);
-        JsonNode table = tables.finish(
+        tables.finish(
                 own -> own.equals(keys)
                         ? folding.part()
                         : SiteQueryDraft.plain(plainPart.schema(), plainPart.where(), own),
                 parts);
-        List<JsonNode> ends = hasBounds ? addEnds(bounds, items.size() + (hasRowColumn ? 1 : 0), tables) : List.of();
+        boolean followsPart = hasBounds
+                && keepsPassingGroups(dropsLimit)
+                && folding.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly);
+        OuterSqlFragment.Bounder bounded = subqueries -> {
+            boolean isAllKnown = followsPart
+                    && parts.texts().size() == 1
+                    && bounds.stream().noneMatch(column -> column.kind() == CutQuery.Bounds.NONE);
+            if (isAllKnown
+                    || dependsOnOtherReads()
+                    || read.records().areOptional()
+                    || selection.distinct().isPresent()
+                    || hasUnnest()) {
+                return Optional.empty();
+            }
+            var aggregates = new AggregateBounds(syntax, tables, isAligned);
+            var endsWriter = new BoundsSqlWriter(
+                    syntax,
+                    value -> BoundsSqlWriter.needsNoTotals(value, selection.items()),
+                    value -> aggregates.of(value).or(() -> subqueries.apply(value)));
+            List<Optional<Ends>> ends = Field.values(selection.items()).stream()
+                    .map(item -> BoundsSqlWriter.isOfKeysOnly(item) ? Optional.<Ends>empty() : endsWriter.of(item))
+                    .toList();
+            List<JsonNode> further = BoundedQuery.furtherColumns(ends, isSure(folding, tables.mainTable(), endsWriter));
+            var _ = ofBoundedSize(array(further));
+            return Optional.of(
+                    new BoundedQuery(writer.complete(draft, further), ends, ends.size() + (hasRowColumn ? 1 : 0)));
+        };
         return new OuterSqlFragment(
-                Optional.of(writer.complete(draft, table, List.of())),
-                ends.isEmpty() ? Optional.empty() : Optional.of(writer.complete(draft, table, ends)),
+                Optional.of(writer.complete(draft, List.of())),
+                bounded,
                 bounds,
-                new CutQuery.Membership(
-                        tables.mainTable().partNumber(),
-                        hasRowColumn,
-                        hasBounds && followsPart(folding, dropsLimit),
-                        true));
+                CutQuery.Membership.of(tables.mainTable().partNumber(), hasRowColumn, followsPart));
+    }
+
+    /** A test that a group surely has records, and surely passes HAVING and LIMIT. */
+    private JsonNode isSure(ClausePushdown folding, GroupTable main, BoundsSqlWriter ends) {
+        if (!keepsPassingGroups(keepsPartsRows(folding))) {
+            return syntax.template("false");
+        }
+        boolean isPruned = folding.part().limit().isPresent()
+                || folding.having().size() < selection.having().size();
+        JsonNode isListed = isPruned
+                ? syntax.template("NOT _0", main.isRowInDoubt())
+                : syntax.template(
+                        selection.groups().isEmpty() ? "true" : "_0 > 0",
+                        SiteAggregate.count(RecordPredicate.TRUE).node());
+        return ends.and(List.of(isListed, ends.surely(folding.having())));
     }
 
     private void warnOf(JsonNode call, boolean needsEachRecord) {
@@ -186,13 +223,17 @@ final class AggregationCutter {
                 .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
     }
 
-    private boolean followsPart(ClausePushdown folding, boolean dropsLimit) {
+    /** Whether each of the part's rows that passes HAVING is one of the query's. */
+    private boolean keepsPassingGroups(boolean isLimitInPart) {
         return !read.records().areOptional()
-                && folding.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly)
                 && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
-                && (selection.limit().isEmpty() || dropsLimit)
-                && Field.values(selection.items()).stream().noneMatch(item -> containsOwn(item, Trees::isUnnest));
+                && (selection.limit().isEmpty() || isLimitInPart)
+                && !hasUnnest();
+    }
+
+    private boolean hasUnnest() {
+        return Field.values(selection.items()).stream().anyMatch(item -> containsOwn(item, Trees::isUnnest));
     }
 
     private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {
@@ -203,28 +244,7 @@ final class AggregationCutter {
                 .filter(_ -> hasRowColumn)
                 .map(sql -> table.output(
                         sql, SiteAggregate.of(item).map(SiteAggregate::merge).orElse(OutputMergeRule.NONE)))
-                .map(place -> new ColumnBounds(CutQuery.Bounds.OF_PART, place, -1))
+                .map(place -> new ColumnBounds(CutQuery.Bounds.OF_PART, place))
                 .orElse(ColumnBounds.of(CutQuery.Bounds.NONE));
-    }
-
-    /** Returns the ends of the values that have some, and notes in their bounds where those are, from that column on. */
-    private List<JsonNode> addEnds(List<ColumnBounds> bounds, int firstColumn, GroupTableUnion tables) {
-        var ends = new ArrayList<JsonNode>();
-        for (int place = 0; place < bounds.size(); place++) {
-            ColumnBounds known = bounds.get(place);
-            boolean needsEnds = known.kind() == CutQuery.Bounds.NONE
-                    || (known.kind() == CutQuery.Bounds.OF_PART && parts.texts().size() > 1);
-            if (needsEnds
-                    && !read.records().areOptional()
-                    && selection.distinct().isEmpty()
-                    && new BoundsSqlWriter(syntax, tables::withheld)
-                                    .of(selection.items().get(place).value())
-                                    .orElse(null)
-                            instanceof BoundsSqlWriter.Ends own) {
-                bounds.set(place, new ColumnBounds(known.kind(), known.partColumn(), firstColumn + ends.size()));
-                ends.addAll(List.of(own.low(), own.high()));
-            }
-        }
-        return ends;
     }
 }

@@ -1,41 +1,43 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.allOf;
 import static skycube.outer.tree.NodeFactory.array;
-import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.castTypeOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 
 /**
- * Writes certain bounds on a value that the hub computes from several of a part's rows. What the sites have sent is a lower bound of a count or
- * sum, and all that they withhold may belong to any one group. A withheld record adds one distinct value at most.
+ * Carries certain bounds through an expression, and tests a condition at them. It writes none for an operation that it does not know.
  *
- * @param withheld the most that withheld records can add to a count or sum
+ * @param isFixed whether an expression's value in a row is the same however many records are withheld
+ * @param leaves gives the ends of an aggregate, a column or a subquery, and none for any other node
  */
-record BoundsSqlWriter(DuckDbSyntaxService syntax, Function<JsonNode, Optional<JsonNode>> withheld) {
-    /** An end that is null is no limit. */
-    record Ends(JsonNode low, JsonNode high, boolean isNeverNegative) {
-        Ends map(UnaryOperator<JsonNode> rising) {
-            return new Ends(rising.apply(low), rising.apply(high), isNeverNegative);
-        }
-    }
+record BoundsSqlWriter(
+        DuckDbSyntaxService syntax, Predicate<JsonNode> isFixed, Function<JsonNode, Optional<Ends>> leaves) {
+    private static final Map<String, String> NEGATIONS =
+            Map.of("<", ">=", "<=", ">", ">", "<=", ">=", "<", "=", "<>", "<>", "=");
 
     /** Whether it is the same for a group however many records that has, as a lookup's threshold is. */
     static boolean isOfKeysOnly(JsonNode expression) {
@@ -44,64 +46,147 @@ record BoundsSqlWriter(DuckDbSyntaxService syntax, Function<JsonNode, Optional<J
                 node -> is(node, "TOTAL") || Builtins.isAggregate(node) || isWindow(node) || isSubquery(node));
     }
 
+    /** As {@link #isOfKeysOnly}, but it may have subqueries that read neither records nor, by their names, those items that are no keys. */
+    static boolean needsNoTotals(JsonNode expression, List<Field> items) {
+        Predicate<JsonNode> namesTotal = node -> namesOf(node).size() == 1
+                && items.stream()
+                        .anyMatch(item -> item.isCalled("", namesOf(node).getFirst()) && !isOfKeysOnly(item.value()));
+        return !containsOwn(
+                        expression,
+                        node -> Builtins.isAggregate(node)
+                                || isWindow(node)
+                                || (isSubquery(node) && contains(node, namesTotal)))
+                && !contains(expression, node -> is(node, "TOTAL"))
+                && !ColumnLineage.readsRecords(expression);
+    }
+
     Optional<Ends> of(JsonNode value) {
-        return SiteAggregate.of(value).flatMap(total -> ofTotal(value, total)).or(() -> ofNumber(value));
+        return isFixed.test(value)
+                ? Optional.of(ofFixed(value))
+                : leaves.apply(value).or(() -> ofOperation(value));
     }
 
-    private Optional<Ends> ofTotal(JsonNode value, SiteAggregate total) {
-        return switch (total.merge()) {
-            case SUM, NONZERO_ROWS -> Optional.of(ofSum(value));
-            case MAX -> Optional.of(new Ends(value, noLimit(), true));
-            case MIN -> Optional.of(new Ends(noLimit(), value, true));
-            case KEY, NONE -> Optional.empty();
+    /** A test that is true only if all those conditions are true of the truth. */
+    JsonNode surely(List<JsonNode> conditions) {
+        return and(conditions.stream().map(condition -> surely(condition, true)).toList());
+    }
+
+    JsonNode and(List<JsonNode> tests) {
+        JsonNode always = syntax.template("true");
+        return Objects.requireNonNullElse(
+                allOf(tests.stream().filter(test -> !same(always, test)).toList()), always);
+    }
+
+    private JsonNode surely(JsonNode condition, boolean outcome) {
+        if (isFixed.test(condition)) {
+            return syntax.template(outcome ? "CAST(_0 AS BOOLEAN)" : "NOT _0", condition);
+        }
+        List<JsonNode> operands = childrenOf(condition);
+        Optional<JsonNode> test = switch (condition.get("type").asText()) {
+            case "CONJUNCTION_AND" -> Optional.of(junction(operands, outcome, outcome));
+            case "CONJUNCTION_OR" -> Optional.of(junction(operands, outcome, !outcome));
+            case "COMPARE_BETWEEN" ->
+                Optional.of(junction(RecordPredicateTranslator.between(condition), outcome, outcome));
+            case "OPERATOR_NOT" -> Optional.of(surely(operands.getFirst(), !outcome));
+            case "OPERATOR_CAST" ->
+                Optional.of(surely(condition.get("child"), outcome))
+                        .filter(_ -> castTypeOf(condition).equals("BOOLEAN"));
+            case "OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL" ->
+                of(operands.getFirst())
+                        .map(Ends::hasValue)
+                        .filter(_ -> outcome == is(condition, "OPERATOR_IS_NOT_NULL"));
+            default ->
+                Optional.ofNullable(RecordPredicateTranslator.COMPARISONS.get(
+                                condition.get("type").asText()))
+                        .map(operator -> outcome ? operator : NEGATIONS.get(operator))
+                        .flatMap(operator -> of(condition.get("left"))
+                                .flatMap(left ->
+                                        of(condition.get("right")).map(right -> compared(left, operator, right))));
         };
+        return test.orElseGet(() -> syntax.template("false"));
     }
 
-    private Ends ofSum(JsonNode value) {
-        JsonNode low = syntax.template("coalesce(_0, 0)", aliased(value, ""));
-        return new Ends(
-                low, syntax.template("_0 + _1", low, withheld.apply(value).orElseGet(this::noLimit)), true);
+    private JsonNode junction(List<JsonNode> terms, boolean outcome, boolean needsAll) {
+        List<JsonNode> tests = terms.stream().map(term -> surely(term, outcome)).toList();
+        return needsAll ? and(tests) : with(syntax.template("true OR true"), "children", tests);
+    }
+
+    private JsonNode compared(Ends left, String operator, Ends right) {
+        String atEnds = switch (operator) {
+            case "<", "<=" -> "_1 " + operator + " _2";
+            case ">", ">=" -> "_0 " + operator + " _3";
+            case "=" -> "_1 <= _2 AND _0 >= _3";
+            default -> "_1 < _2 OR _0 > _3";
+        };
+        return and(List.of(
+                left.hasValue(),
+                right.hasValue(),
+                syntax.template(atEnds, left.low(), left.high(), right.low(), right.high())));
+    }
+
+    private Ends ofFixed(JsonNode value) {
+        Optional<BigDecimal> number = syntax.evaluate(value).flatMap(Constant::number);
+        return number.isPresent()
+                ? new Ends(
+                        value,
+                        value,
+                        syntax.template("true"),
+                        true,
+                        number.get().signum() >= 0)
+                : new Ends(value, value, syntax.template("_0 IS NOT NULL", value), !Constant.isConstant(value), false);
     }
 
     private Optional<Ends> ofNumber(JsonNode value) {
+        return of(value).filter(Ends::isNumber);
+    }
+
+    private Optional<Ends> ofOperation(JsonNode value) {
         List<JsonNode> operands = childrenOf(value);
-        if (SiteAggregate.of(value).orElse(null) instanceof SiteAggregate total) {
-            return Constant.isNumberType(total.type()) ? ofTotal(value, total) : Optional.empty();
-        }
-        if (Constant.isConstant(value)) {
-            return syntax.evaluate(value)
-                    .flatMap(Constant::number)
-                    .map(number -> new Ends(value, value, number.signum() >= 0));
-        }
         return switch (is(value, "FUNCTION")
                 ? functionOf(value)
                 : value.get("type").asText()) {
-            case "count", "count_star", "countif" -> Optional.of(ofSum(value));
             case "+", "-", "*", "/", "//" ->
-                Lists.eachOrNone(operands, this::ofNumber)
-                        .filter(ends -> ends.size() == 2)
-                        .flatMap(ends -> ofArithmetic(value, ends.getFirst(), ends.getLast()));
+                reduced(operands, (left, right) -> ofArithmetic(value, left, right))
+                        .filter(_ -> operands.size() == 2);
             case "round", "floor", "ceil" ->
                 ofRounded(value, operands.getFirst(), operands.subList(1, operands.size()));
+            case "greatest", "least" -> reduced(operands, (left, right) -> ofExtreme(functionOf(value), left, right));
             case "OPERATOR_CAST" ->
                 ofNumber(value.get("child"))
                         .filter(_ -> Constant.isNumberType(castTypeOf(value)))
-                        .map(ends -> ends.map(end -> with(value, "child", end).put("try_cast", true)));
-            case "OPERATOR_COALESCE" -> isSumOrZero(operands) ? ofNumber(operands.getFirst()) : Optional.empty();
-            case "CASE_EXPR" -> onlyBranchOf(value).flatMap(this::ofNumber);
+                        .map(ends -> ends.map(end -> with(value, "child", end).put("try_cast", true)))
+                        .map(ends ->
+                                value.get("try_cast").asBoolean() ? ends.withValueIf(syntax.template("false")) : ends);
+            case "OPERATOR_COALESCE" ->
+                reduced(
+                        operands,
+                        (first, second) -> either(first.hasValue(), first, syntax.template("false"), second)
+                                .withValueIf(eitherHasValue(first, second)));
+            case "CASE_EXPR" -> ofChoice(value);
             default -> Optional.empty();
         };
     }
 
-    private static Optional<Ends> ofArithmetic(JsonNode call, Ends left, Ends right) {
+    private Optional<Ends> reduced(List<JsonNode> operands, BinaryOperator<Ends> operation) {
+        return Lists.eachOrNone(operands, this::ofNumber)
+                .flatMap(ends -> ends.stream().reduce(operation));
+    }
+
+    private Ends ofArithmetic(JsonNode call, Ends left, Ends right) {
         String operator = functionOf(call);
-        boolean areNeverNegative = left.isNeverNegative && right.isNeverNegative;
+        boolean areNeverNegative = left.isNeverNegative() && right.isNeverNegative();
         boolean risesWithRight = operator.matches("[+*]");
-        return Optional.of(new Ends(
-                        with(call, "children", List.of(left.low, risesWithRight ? right.low : right.high)),
-                        with(call, "children", List.of(left.high, risesWithRight ? right.high : right.low)),
-                        areNeverNegative && !operator.equals("-")))
-                .filter(_ -> areNeverNegative || operator.matches("[+-]"));
+        JsonNode isDefined = syntax.template(operator.startsWith("/") ? "_0 > 0" : "true", right.low());
+        var ends = new Ends(
+                with(call, "children", List.of(left.low(), risesWithRight ? right.low() : right.high())),
+                with(call, "children", List.of(left.high(), risesWithRight ? right.high() : right.low())),
+                and(List.of(left.hasValue(), right.hasValue(), isDefined)),
+                true,
+                areNeverNegative && !operator.equals("-"));
+        return areNeverNegative || operator.matches("[+-]")
+                ? ends
+                : ends.map(end ->
+                        syntax.template("CASE WHEN _0 >= 0 AND _1 >= 0 THEN _2 END", left.low(), right.low(), end));
     }
 
     private Optional<Ends> ofRounded(JsonNode call, JsonNode value, List<JsonNode> places) {
@@ -110,25 +195,65 @@ record BoundsSqlWriter(DuckDbSyntaxService syntax, Function<JsonNode, Optional<J
                 .map(ends -> ends.map(end -> with(call, "children", Lists.concat(List.of(end), places))));
     }
 
-    private boolean isSumOrZero(List<JsonNode> choices) {
-        return choices.size() == 2
-                && SiteAggregate.of(choices.getFirst())
-                        .filter(total -> total.merge().addsUp())
-                        .isPresent()
-                && same(choices.getLast(), integer(0));
+    /** A value that is surely there bounds the result on its side. */
+    private Ends ofExtreme(String function, Ends left, Ends right) {
+        Ends both = either(syntax.template("false"), left, syntax.template("false"), right);
+        Function<Function<Ends, JsonNode>, JsonNode> nearer = end -> syntax.template(
+                function + "(CASE WHEN _0 THEN _1 END, CASE WHEN _2 THEN _3 END)",
+                left.hasValue(),
+                end.apply(left),
+                right.hasValue(),
+                end.apply(right));
+        boolean isGreatest = function.equals("greatest");
+        return new Ends(
+                isGreatest ? nearer.apply(Ends::low) : both.low(),
+                isGreatest ? both.high() : nearer.apply(Ends::high),
+                eitherHasValue(left, right),
+                true,
+                both.isNeverNegative());
     }
 
-    /** The value of a CASE whose other branches are all null, as that of {@code nullif} is. */
-    private static Optional<JsonNode> onlyBranchOf(JsonNode choice) {
-        List<JsonNode> branches = Stream.concat(
-                        choice.get("case_checks").valueStream().map(check -> check.get("then_expr")),
-                        Stream.of(choice.get("else_expr")))
-                .filter(branch -> !branch.at("/value/is_null").asBoolean())
-                .toList();
-        return branches.size() == 1 ? Optional.of(branches.getFirst()) : Optional.empty();
+    private Optional<Ends> ofChoice(JsonNode choice) {
+        List<JsonNode> checks = elements(choice.get("case_checks"));
+        JsonNode test = checks.getFirst().get("when_expr");
+        JsonNode first = checks.getFirst().get("then_expr");
+        JsonNode rest = checks.size() == 1
+                ? choice.get("else_expr")
+                : with(choice, "case_checks", checks.subList(1, checks.size()));
+        if (isNull(first) || isNull(rest)) {
+            return ofNumber(isNull(rest) ? first : rest)
+                    .map(ends -> ends.withValueIf(and(List.of(surely(test, isNull(rest)), ends.hasValue()))));
+        }
+        return reduced(
+                List.of(first, rest), (one, other) -> either(surely(test, true), one, surely(test, false), other));
     }
 
-    private JsonNode noLimit() {
-        return syntax.template("CAST(NULL AS BIGINT)");
+    private static boolean isNull(JsonNode value) {
+        return value.at("/value/is_null").asBoolean();
+    }
+
+    /** One of two values. The bounds hold both unless a test says which it surely is. */
+    private Ends either(JsonNode isOne, Ends one, JsonNode isOther, Ends other) {
+        String known = "CASE WHEN _0 THEN _1 WHEN _2 THEN _3 ";
+        return new Ends(
+                syntax.template(
+                        known + "WHEN _1 <= _3 THEN _1 WHEN _1 > _3 THEN _3 END",
+                        isOne,
+                        one.low(),
+                        isOther,
+                        other.low()),
+                syntax.template(
+                        known + "WHEN _1 >= _3 THEN _1 WHEN _1 < _3 THEN _3 END",
+                        isOne,
+                        one.high(),
+                        isOther,
+                        other.high()),
+                syntax.template(known + "ELSE _1 AND _3 END", isOne, one.hasValue(), isOther, other.hasValue()),
+                true,
+                one.isNeverNegative() && other.isNeverNegative());
+    }
+
+    private JsonNode eitherHasValue(Ends one, Ends other) {
+        return syntax.template("_0 OR _1", one.hasValue(), other.hasValue());
     }
 }

@@ -36,6 +36,8 @@ public record CutQuery(
     /** A part's table has its outputs, and this column with each row's place from 0. */
     public static final String ROW_COLUMN = "_row";
 
+    static final String PART_TABLE = "_part";
+
     /** What is known of a column's values while a part is not exact. */
     public enum Bounds {
         /** It says which row this is, and needs no bounds. */
@@ -57,10 +59,26 @@ public record CutQuery(
      * @param part the main part, which has a row for each of the query's groups
      * @param hasRowColumn whether each row stems from one row of that part. The outer SQL then gives that row's place after the query's columns
      * @param followsPart whether only the part decides which rows there are, so that a row is as sure as those that it stems from
-     * @param hasUpperLimit whether more records may make a row vanish, by raising a count or a sum over a limit
+     * @param sureColumn the column of {@link #boundedOuter} that is true for a row which is surely in the truth, or 0
+     * @param hasUpperLimit whether more records may make a row of a standing query vanish, by raising a count or a sum over a limit
+     * @param hidesGroup whether the keys of a standing query leave out a term that its rows are grouped by
      */
-    public record Membership(int part, boolean hasRowColumn, boolean followsPart, boolean hasUpperLimit) {
-        static final Membership UNKNOWN = new Membership(0, false, false, true);
+    public record Membership(
+            int part,
+            boolean hasRowColumn,
+            boolean followsPart,
+            int sureColumn,
+            boolean hasUpperLimit,
+            boolean hidesGroup) {
+        static final Membership UNKNOWN = of(0, false, false);
+
+        static Membership of(int part, boolean hasRowColumn, boolean followsPart) {
+            return new Membership(part, hasRowColumn, followsPart, 0, true, false);
+        }
+
+        Membership with(int newSureColumn, boolean newHasUpperLimit, boolean newHidesGroup) {
+            return new Membership(part, hasRowColumn, followsPart, newSureColumn, newHasUpperLimit, newHidesGroup);
+        }
     }
 
     /** That name, or that with a number if it is among those taken, in lower case. It is then taken too. */
@@ -73,7 +91,7 @@ public record CutQuery(
     }
 
     public static String tableOfPart(int part) {
-        return "_part" + part;
+        return PART_TABLE + part;
     }
 
     /** The table whose only row has what the sites withhold of each of that part's counts and sums, or null. */

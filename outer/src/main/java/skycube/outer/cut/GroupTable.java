@@ -4,9 +4,11 @@ import static skycube.outer.tree.NodeFactory.aliased;
 import static skycube.outer.tree.NodeFactory.allOf;
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.namedTable;
+import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.selectFrom;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
@@ -34,6 +36,9 @@ import skycube.outer.tree.DuckDbSyntaxService;
  * filtered as the records would have been, and a column for each total and each expression that is asked of it.
  */
 final class GroupTable {
+    /** The member that marks an expression which is outer SQL already, among those over the records. */
+    static final String OVER_TABLE = "over_table";
+
     private final RecordsRead read;
     private final DuckDbSyntaxService syntax;
     private final PartKeys keys;
@@ -47,6 +52,11 @@ final class GroupTable {
     private final List<JsonNode> windows = new ArrayList<>();
     private boolean repeatsRows;
     private int partNumber;
+    /** Those of the {@link PartBoundsColumns} that have been asked for. */
+    private final List<String> boundsColumns = new ArrayList<>();
+
+    private JsonNode joinedRows = noTable();
+    private List<JsonNode> rowConditions = List.of();
 
     private record PartOutput(String sql, OutputMergeRule merge) {}
 
@@ -123,13 +133,12 @@ final class GroupTable {
     }
 
     /**
-     * Adds the part, once all columns have been asked for, and returns a SELECT of those.
+     * Adds the part, once all its outputs have been asked for.
      *
      * @param dropsEmptyGroup whether to leave out the row that a part without keys has when there are no records
      */
-    JsonNode finish(SiteQueryDraft part, boolean dropsEmptyGroup, SiteQueryCollector parts) {
-        JsonNode copies = aliased(
-                syntax.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
+    void finish(SiteQueryDraft part, boolean dropsEmptyGroup, SiteQueryCollector parts) {
+        var _ = weight(); // Every part counts its records.
         var conditions = new ArrayList<>(
                 read.records().filters().stream().map(this::overKeys).toList());
         if (dropsEmptyGroup) {
@@ -146,8 +155,27 @@ final class GroupTable {
         rows.put(
                 "table_name",
                 CutQuery.tableOfPart(partNumber)); // The joins may ask for keys, so the part comes after them.
+        joinedRows = joined;
+        rowConditions = conditions;
+    }
+
+    /** A SELECT of the finished table's columns, as far as they have been asked for. */
+    JsonNode select() {
+        String alias = read.records().alias();
+        JsonNode copies = aliased(
+                syntax.template("unnest(range(_0))", weight()), namesOf(copy()).getFirst());
+        JsonNode from = boundsColumns.isEmpty()
+                ? joinedRows
+                : rewrite(
+                        joinedRows,
+                        node -> is(node, "BASE_TABLE") && aliasOf(node).equals(alias)
+                                ? subqueryTable(
+                                        PartBoundsColumns.queryOf(partNumber, boundsColumns, syntax), alias, List.of())
+                                : null);
         JsonNode select = with(
-                selectFrom(Lists.concat(groups, named(name + "v", values)), joined), "where_clause", allOf(conditions));
+                selectFrom(Lists.concat(groups, named(name + "v", values)), from),
+                "where_clause",
+                allOf(rowConditions));
         return widened(widened(select, named(name + "w", windows)), repeatsRows ? List.of(copies) : List.of());
     }
 
@@ -158,10 +186,31 @@ final class GroupTable {
 
     /** What the sites withhold of a total that the finished table has, over all groups. It is null if that is not known. */
     JsonNode withheld(SiteAggregate total) {
-        String column = SiteQueryDraft.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
+
         return syntax.cast(
-                syntax.template("(SELECT " + column + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")"),
+                syntax.template("(SELECT " + nameOf(total) + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")"),
                 total.type());
+    }
+
+    /** One end of a total in the group's only row, if the finished table is aligned. */
+    JsonNode endOfRow(SiteAggregate total, String end) {
+        return ofOnlyRow(nameOf(total) + end, total.type());
+    }
+
+    /** Likewise, whether the part's HAVING or LIMIT may yet drop that row. */
+    JsonNode isRowInDoubt() {
+        return ofOnlyRow(PartBoundsColumns.MAYBE, "BOOLEAN");
+    }
+
+    private JsonNode ofOnlyRow(String boundsColumn, String type) {
+        Lists.placeOf(boundsColumn, boundsColumns);
+        JsonNode typed = syntax.template(
+                "TRY_CAST(_0 AS " + type + ")", columnRef(read.records().alias(), boundsColumn));
+        return with(syntax.template("min(_0)", column(typed)), OVER_TABLE, "");
+    }
+
+    private String nameOf(SiteAggregate total) {
+        return SiteQueryDraft.nameOf(outputs.indexOf(new PartOutput(total.sql(), total.merge())));
     }
 
     /** Rows are worth merging if they can differ only in a key that is no output. */
@@ -272,7 +321,7 @@ final class GroupTable {
         return columnRef(name + "v" + place);
     }
 
-    private static List<JsonNode> named(String prefix, List<JsonNode> items) {
+    static List<JsonNode> named(String prefix, List<JsonNode> items) {
         return IntStream.range(0, items.size())
                 .mapToObj(place -> aliased(items.get(place), prefix + place))
                 .toList();

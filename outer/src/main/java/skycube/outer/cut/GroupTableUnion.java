@@ -104,16 +104,21 @@ final class GroupTableUnion {
                 : syntax.template("count(_0) > 0 OR _1", mainTable().weight(), isSet(List.of()));
     }
 
-    /** Adds the parts, once all columns have been asked for, and returns the table of all their rows. */
-    JsonNode finish(Function<PartKeys, SiteQueryDraft> partOf, SiteQueryCollector parts) {
-        JsonNode all = tables.stream()
-                .map(table -> table.finish(
-                        partOf.apply(table.keys()),
-                        table.keys().all().isEmpty() && !partPlanner.isMainPartAligned(),
-                        parts))
-                .reduce(NodeFactory::unionByName)
-                .orElseThrow();
-        return subqueryTable(all, "_groups", List.of());
+    /** Adds the parts, once all their outputs have been asked for. */
+    void finish(Function<PartKeys, SiteQueryDraft> partOf, SiteQueryCollector parts) {
+        tables.forEach(table -> table.finish(
+                partOf.apply(table.keys()), table.keys().all().isEmpty() && !partPlanner.isMainPartAligned(), parts));
+    }
+
+    /** The rows of all the finished tables, with the columns that have been asked for so far. */
+    JsonNode table() {
+        return subqueryTable(
+                tables.stream()
+                        .map(GroupTable::select)
+                        .reduce(NodeFactory::unionByName)
+                        .orElseThrow(),
+                "_groups",
+                List.of());
     }
 
     /** Each grouping set takes the total from its own part. */

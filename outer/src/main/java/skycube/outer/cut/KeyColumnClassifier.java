@@ -1,99 +1,82 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Trees.aliasOf;
-import static skycube.outer.tree.Trees.contains;
-import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.is;
-import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
-import static skycube.outer.tree.Trees.lower;
-import static skycube.outer.tree.Trees.namesOf;
-import static skycube.outer.tree.Trees.texts;
-import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.tree.Builtins;
 
-/**
- * Tells the columns that say which row a row is from those that are computed from totals, in a query of any shape. It goes by
- * names alone, and in doubt takes a column for a computed one, which costs only its use as a label.
- */
+/** Tells the columns that say which row a row is from those that are computed from totals, in a query of any shape. */
 final class KeyColumnClassifier {
-    private final Set<String> computed = new HashSet<>();
-    private boolean hasUnknownNames;
-
-    KeyColumnClassifier(JsonNode query) {
-        for (int known = -1; known < computed.size(); ) {
-            known = computed.size();
-            visit(query, this::learnFrom);
-        }
+    /** A value that is made of several has the last of their kinds. */
+    private enum Kind {
+        KEY,
+        UNTRACED,
+        COMPUTED
     }
 
-    /** @param query the whole one, with its columns' names */
+    private final ColumnLineage lineage;
+    private final Map<ColumnLineage.Input, Kind> ofInputs = new IdentityHashMap<>();
+
+    KeyColumnClassifier(ColumnLineage lineage) {
+        this.lineage = lineage;
+    }
+
+    /**
+     * For each of the query's columns, whether it is a key. A text that cannot be traced counts as one, since it can have no bounds,
+     * and may well be all that tells rows apart.
+     */
     List<Boolean> of(JsonNode query, List<TypedColumn> columns) {
+        Optional<List<ColumnLineage.Output>> outputs =
+                lineage.outputsOf(query).filter(all -> all.size() == columns.size());
         return IntStream.range(0, columns.size())
-                .mapToObj(place -> !computed.contains(lower(columns.get(place).name()))
-                        && !isComputedAt(place, query)
-                        && !(hasUnknownNames && !columns.get(place).type().equals("VARCHAR")))
+                .mapToObj(place -> switch (outputs.map(all -> of(all.get(place).definitions()))
+                        .orElse(Kind.UNTRACED)) {
+                    case KEY -> true;
+                    case UNTRACED -> columns.get(place).type().equals("VARCHAR");
+                    case COMPUTED -> false;
+                })
                 .toList();
     }
 
-    private void learnFrom(JsonNode node) {
-        hasUnknownNames |= is(node, "PIVOT")
-                || (is(node, "STAR")
-                        && (node.get("columns").asBoolean()
-                                || !node.get("replace_list").isEmpty()
-                                || !node.path("rename_list").isEmpty()));
-        for (int place = 0; isQuery(node) && place < itemsOf(node).size(); place++) {
-            JsonNode item = itemsOf(node).get(place);
-            if (isComputedAt(place, node) && !is(item, "STAR")) {
-                computed.add(lower(
-                        !aliasOf(item).isEmpty()
-                                ? aliasOf(item)
-                                : String.join(
-                                        ".",
-                                        namesOf(item).stream()
-                                                .skip(Math.max(0, namesOf(item).size() - 1))
-                                                .toList())));
-            }
-        }
-        List<String> aliases = texts(node.path("column_name_alias"));
-        for (int place = 0; node.has("subquery") && place < aliases.size(); place++) {
-            if (isComputedAt(place, node.at("/subquery/node"))) {
-                computed.add(lower(aliases.get(place)));
-            }
-        }
+    /** @param value one whose names are traced */
+    boolean isKey(JsonNode value) {
+        return of(value, false) == Kind.KEY;
     }
 
-    private static List<JsonNode> itemsOf(JsonNode query) {
-        return query.has("left") ? itemsOf(query.get("left")) : elements(query.path("select_list"));
+    private Kind of(List<ColumnLineage.Definition> definitions) {
+        // What an aggregation groups by is its key, even if that is a count.
+        return last(definitions.stream()
+                .map(one -> one.select().groups().isPresent() && BoundsSqlWriter.isOfKeysOnly(one.value())
+                        ? Kind.KEY
+                        : of(one.value(), false)));
     }
 
-    private boolean isComputedAt(int place, JsonNode query) {
-        if (query.has("left")) {
-            return isComputedAt(place, query.get("left")) || isComputedAt(place, query.get("right"));
+    /** @param isInLambda a name that is not traced is then a parameter */
+    private Kind of(JsonNode node, boolean isInLambda) {
+        if (Builtins.isAggregate(node) || isWindow(node) || isSubquery(node)) {
+            return Kind.COMPUTED;
         }
-        List<JsonNode> items = itemsOf(query);
-        if (items.stream().anyMatch(item -> is(item, "STAR"))) {
-            JsonNode inner = query.at("/from_table/subquery/node");
-            hasUnknownNames |= items.size() > 1
-                    || !isQuery(inner)
-                    || !items.getFirst().get("exclude_list").isEmpty();
-            return isQuery(inner) && isComputedAt(place, inner);
+        if (lineage.inputOf(node).orElse(null) instanceof ColumnLineage.Input input) {
+            Kind kind = ofInputs.get(input) instanceof Kind known ? known : of(input.definitions());
+            ofInputs.put(input, kind);
+            return kind;
         }
-        return place < items.size()
-                && contains(
-                        items.get(place),
-                        node -> Builtins.isAggregate(node)
-                                || isWindow(node)
-                                || isSubquery(node)
-                                || namesOf(node).stream()
-                                        .anyMatch(name -> computed.contains(lower(name)) || name.contains("(")));
+        return is(node, "STAR") || is(node, "POSITIONAL_REFERENCE") || (is(node, "COLUMN_REF") && !isInLambda)
+                ? Kind.UNTRACED
+                : last(node.valueStream().map(child -> of(child, isInLambda || is(node, "LAMBDA"))));
+    }
+
+    private static Kind last(Stream<Kind> kinds) {
+        return kinds.max(Comparator.naturalOrder()).orElse(Kind.KEY);
     }
 }

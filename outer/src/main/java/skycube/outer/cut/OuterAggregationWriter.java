@@ -86,13 +86,13 @@ final class OuterAggregationWriter {
     }
 
     /** @param further values of the groups to give after the draft's columns */
-    JsonNode complete(JsonNode draft, JsonNode table, List<JsonNode> further) {
+    JsonNode complete(JsonNode draft, List<JsonNode> further) {
         var items = new ArrayList<>(elements(draft.get("select_list")));
         further.forEach(value -> items.add(aliased(overTable(value), "_end" + items.size())));
         List<JsonNode> sorts = selection.laterOrder();
         IntStream.range(0, sorts.size())
                 .forEach(place -> items.add(aliased(overTable(sorts.get(place).get("expression")), "_sort" + place)));
-        JsonNode select = with(with(draft, "select_list", items), "from_table", table);
+        JsonNode select = with(with(draft, "select_list", items), "from_table", tables.table());
         return sorts.isEmpty() ? select : sortedAgain(select, sorts);
     }
 
@@ -142,6 +142,9 @@ final class OuterAggregationWriter {
 
     private JsonNode overTable(JsonNode tree) {
         return rewrite(tree, node -> {
+            if (node.has(GroupTable.OVER_TABLE)) {
+                return node;
+            }
             if (isQuery(node)) {
                 return cutSubqueries.apply(rewrite(node, this::groupWithin));
             }

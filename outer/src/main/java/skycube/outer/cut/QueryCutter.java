@@ -10,6 +10,7 @@ import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,11 @@ public final class QueryCutter {
     private final boolean isStanding;
     private final Normalizer normalizer;
     private final RecordQueryFinder analyzer;
+    /** By the query as it was written, what each selection from the records was cut into. */
+    private final Map<JsonNode, OuterSqlFragment> selections = new HashMap<>();
+    /** Likewise, the outer SQL of each other query. */
+    private final Map<JsonNode, JsonNode> otherQueries = new HashMap<>();
+
     private SiteQueryCollector parts;
     private boolean sitesCompute;
 
@@ -101,7 +107,7 @@ public final class QueryCutter {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            JsonNode query = normalizer.normalize(syntax.parse(sql));
+            JsonNode query = normalizer.normalize(CallArguments.spelledOut(syntax.parse(sql)));
             createEmptyTables();
             List<String> names = describe(sql);
             CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
@@ -181,50 +187,49 @@ public final class QueryCutter {
         sitesCompute = withSiteExpressions;
         parts = new SiteQueryCollector(columns.schema());
 
+        selections.clear();
+        otherQueries.clear();
         if (!sitesCompute) {
             parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
         }
-        OuterSqlFragment whole = analyzer.query(query)
-                .map(relation -> replace(relation, Optional.of(names)))
-                .orElse(null);
+        OuterSqlFragment whole = cutQuery(query, Optional.of(names));
         List<TypedColumn> typed =
                 syntax.describe(query).orElseThrow(() -> new UnsupportedQueryException(query, UNSERVED));
-        if (whole != null && whole.query().isEmpty()) {
+        if (whole.query().isEmpty()) {
             CutQuery plain =
                     CutQuery.of(Plan.compile(columns.schema(), parts.texts().getFirst()));
             List<ColumnBounds> bounds = plain.columns().stream()
-                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn(), -1))
+                    .map(column -> new ColumnBounds(column.bounds(), column.partColumn()))
                     .toList();
-            return plain.withColumns(outputs(names, typed, bounds));
+            return plain.withColumns(outputs(names, typed, bounds, Optional.empty()));
         }
-        JsonNode outer = whole != null
-                ? whole.query().orElseThrow()
-                : new TieBreaker(syntax).broken(query, cutWithin(query), true);
+        return withOuterSql(query, whole, names, typed);
+    }
 
-        List<ColumnBounds> bounds = whole != null
-                ? whole.bounds()
-                : new KeyColumnClassifier(query)
-                        .of(query, typed).stream()
-                                .map(isKey -> ColumnBounds.of(isKey ? CutQuery.Bounds.KEY : CutQuery.Bounds.NONE))
-                                .toList();
-        CutQuery.Membership rows = whole != null ? whole.membership() : CutQuery.Membership.UNKNOWN;
+    private CutQuery withOuterSql(JsonNode query, OuterSqlFragment whole, List<String> names, List<TypedColumn> typed) {
+        String outer = checked(whole.query().orElseThrow(), query);
+        var traits = new QueryTraits(new DuckDbSyntaxService(session), query);
+        List<ColumnBounds> bounds = whole.bounds().isEmpty() ? traits.boundsOf(typed) : whole.bounds();
+        Optional<QueryTraits.Bounded> bounded = traits.bounded(selections, otherQueries, outer);
+        List<CutQuery.Output> outputs = outputs(names, typed, bounds, bounded.map(QueryTraits.Bounded::layout));
         return new CutQuery(
                 parts.texts(),
-                checked(outer, query),
-                Optional.ofNullable(whole)
-                        .flatMap(OuterSqlFragment::bounded)
-                        .map(syntax::print)
-                        .orElse(""),
+                outer,
+                bounded.map(QueryTraits.Bounded::sql).orElse(""),
                 parts.merges(),
-                outputs(names, typed, bounds),
-                new CutQuery.Membership(
-                        rows.part(), rows.hasRowColumn(), rows.followsPart(), UpperLimitDetector.areIn(query)),
+                outputs,
+                whole.membership()
+                        .with(
+                                bounded.map(known -> known.layout().sureColumn())
+                                        .orElse(0),
+                                isStanding && traits.hasUpperLimit(),
+                                isStanding && traits.hidesGroup(bounds)),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());
     }
 
     private static List<CutQuery.Output> outputs(
-            List<String> names, List<TypedColumn> typed, List<ColumnBounds> bounds) {
+            List<String> names, List<TypedColumn> typed, List<ColumnBounds> bounds, Optional<BoundedQuery> bounded) {
         if (bounds.size() != names.size()) {
             throw new UnsupportedQueryException(
                     0, "a value that gives several columns needs a subquery of its own around the aggregation");
@@ -235,7 +240,7 @@ public final class QueryCutter {
                         typed.get(place).type(),
                         bounds.get(place).kind(),
                         bounds.get(place).partColumn(),
-                        bounds.get(place).endsColumn()))
+                        bounded.map(known -> known.endsColumn(place)).orElse(-1)))
                 .toList();
     }
 
@@ -245,10 +250,11 @@ public final class QueryCutter {
             throw new UnsupportedQueryException(table, RecordListingCutter.NEEDS_LIMIT);
         });
         List<String> texts = parts.texts();
-        IntStream.range(0, texts.size())
-                .forEach(part -> createEmpty(
-                        new TableName("", CutQuery.tableOfPart(part)),
-                        CutQuery.columnsOfPart(Plan.compile(columns.schema(), texts.get(part)))));
+        for (int part = 0; part < texts.size(); part++) {
+            List<TypedColumn> typed = CutQuery.columnsOfPart(Plan.compile(columns.schema(), texts.get(part)));
+            createEmpty(new TableName("", CutQuery.tableOfPart(part)), typed);
+            createEmpty(new TableName("", CutQuery.tableOfWithheld(part)), typed);
+        }
         String sql = syntax.print(outer);
         try {
             session.describe(sql);
@@ -264,13 +270,19 @@ public final class QueryCutter {
     private JsonNode cutQueries(JsonNode tree) {
         return rewrite(
                 tree,
-                node -> !isQuery(node)
-                        ? null
-                        : analyzer.query(node)
-                                .map(relation -> replace(relation, Optional.empty())
-                                        .query()
-                                        .orElseThrow())
-                                .orElseGet(() -> new TieBreaker(syntax).broken(node, cutWithin(node), false)));
+                node -> isQuery(node) ? cutQuery(node, Optional.empty()).query().orElseThrow() : null);
+    }
+
+    /** @param names the columns' names if it is the whole query */
+    private OuterSqlFragment cutQuery(JsonNode query, Optional<List<String>> names) {
+        if (analyzer.query(query).orElse(null) instanceof RecordsRelation relation) {
+            OuterSqlFragment selection = replace(relation, names);
+            selections.put(query, selection);
+            return selection;
+        }
+        JsonNode outer = new TieBreaker(syntax).broken(query, cutWithin(query), names.isPresent());
+        otherQueries.put(query, outer);
+        return new OuterSqlFragment(Optional.of(outer), List.of(), CutQuery.Membership.UNKNOWN);
     }
 
     private JsonNode cutWithin(JsonNode query) {

@@ -65,7 +65,7 @@ final class RecordJoins {
         List<Field> theirs = fieldsOf(other, alias);
         List<String> using = usingColumns(join, records.fields(), theirs);
         Function<String, JsonNode> merged =
-                name -> mergedValue(type, valueOf(name, records.fields()), valueOf(name, theirs));
+                name -> mergedValue(syntax, type, valueOf(name, records.fields()), valueOf(name, theirs));
         List<Field> fields = isLeft
                 ? merge(records.fields(), theirs, using, merged)
                 : merge(theirs, records.fields(), using, merged);
@@ -112,7 +112,7 @@ final class RecordJoins {
     }
 
     /** A column of USING has the value of a side that is surely there. */
-    private JsonNode mergedValue(String type, JsonNode own, JsonNode theirs) {
+    static JsonNode mergedValue(DuckDbSyntaxService syntax, String type, JsonNode own, JsonNode theirs) {
         return switch (type) {
             case "RIGHT" -> theirs;
             case "FULL" -> syntax.template("coalesce(_0, _1)", own, theirs);
@@ -194,7 +194,7 @@ final class RecordJoins {
                 .toList();
     }
 
-    private static List<String> usingColumns(JsonNode join, List<Field> own, List<Field> theirs) {
+    static List<String> usingColumns(JsonNode join, List<Field> own, List<Field> theirs) {
         return join.get("ref_type").asText().equals("NATURAL")
                 ? theirs.stream()
                         .map(Field::name)
@@ -204,7 +204,7 @@ final class RecordJoins {
     }
 
     /** A column of USING appears once, in the left side's place. Each side's own can still be named with its table. */
-    private static List<Field> merge(
+    static List<Field> merge(
             List<Field> left, List<Field> right, List<String> using, Function<String, JsonNode> merged) {
         var fields = new ArrayList<Field>();
         for (int place = 0; place < left.size() + right.size(); place++) {

@@ -192,14 +192,7 @@ final class RecordQueryFinder {
     }
 
     private Selection aggregation(JsonNode select, Records records, NameScope scope) {
-        List<JsonNode> groups = groupsByAll(select)
-                ? Field.values(scope.aliases()).stream()
-                        .filter(RecordQueryFinder::isGroupedByAll)
-                        .toList()
-                : select.get("group_expressions")
-                        .valueStream()
-                        .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
-                        .toList();
+        List<JsonNode> groups = groupsOf(select, scope);
         RecordExpressionCheck.refuseAmongRecords(array(groups));
         UnaryOperator<JsonNode> above = expression -> scope.bindAbove(expression, groups);
         return new Selection(
@@ -214,6 +207,17 @@ final class RecordQueryFinder {
                 scope.bindSorts(select, above),
                 limitOf(select),
                 List.of());
+    }
+
+    static List<JsonNode> groupsOf(JsonNode select, NameScope scope) {
+        return groupsByAll(select)
+                ? Field.values(scope.aliases()).stream()
+                        .filter(RecordQueryFinder::isGroupedByAll)
+                        .toList()
+                : select.get("group_expressions")
+                        .valueStream()
+                        .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
+                        .toList();
     }
 
     private static boolean isGroupedByAll(JsonNode item) {
@@ -253,7 +257,7 @@ final class RecordQueryFinder {
         return sets;
     }
 
-    private static List<JsonNode> conditions(JsonNode select, String clause, UnaryOperator<JsonNode> binder) {
+    static List<JsonNode> conditions(JsonNode select, String clause, UnaryOperator<JsonNode> binder) {
         return member(select, clause).map(binder).map(Trees::conjuncts).orElse(List.of());
     }
 

@@ -86,14 +86,15 @@ record TimeGranularityFinder(RecordsRead read) {
             case "date_diff", "datediff" -> ofDifference(arguments);
             case "-" -> ofRoundedDown(arguments);
             case "+" -> ofTruncatedPlusSteps(arguments);
-            case "floor", "trunc" ->
-                functionOf(arguments.getFirst()).equals("/")
-                        ? ofQuotient(childrenOf(arguments.getFirst()))
-                        : ofQuotient(List.of(arguments.getFirst(), integer(1)));
+            case "floor", "trunc" -> arguments.size() == 1 ? ofWhole(arguments.getFirst()) : Optional.empty();
             case "//" -> read.typeOf(node).filter(Constant::isIntegerType).flatMap(_ -> ofQuotient(arguments));
             case "date" -> steps(arguments.getFirst(), DAY, true);
             default -> arguments.size() == 1 ? ofUnit(functionOf(node), arguments.getFirst(), false) : Optional.empty();
         };
+    }
+
+    private Optional<Steps> ofWhole(JsonNode number) {
+        return ofQuotient(functionOf(number).equals("/") ? childrenOf(number) : List.of(number, integer(1)));
     }
 
     private Optional<Steps> ofUnit(String name, JsonNode time, boolean truncates) {

@@ -127,7 +127,7 @@ final class WeightedAggregates {
     private Optional<JsonNode> weighted(JsonNode call) {
         String name = functionOf(call);
         if (childrenOf(call).isEmpty()) {
-            return Optional.of(count(weightOf(call)));
+            return Optional.of(count(weightOf(call))).filter(_ -> name.matches("count(_star)?"));
         }
         Optional<Percentile> percentile = Percentile.of(call, read);
         JsonNode argument =

@@ -46,8 +46,9 @@ public final class StandingAnswerService {
     public record Prepared(CutQuery cut, Optional<StoredQueryDecomposition> stored, Plan mainPart) {
         /** Whether its rows are known to be groups that its columns cannot all tell apart. */
         public boolean hidesGroupColumn() {
-            return (!cut.hasOuter() || cut.membership().hasRowColumn())
-                    && cut.keyNames().size() < mainPart.groupBy().size();
+            return cut.hasOuter()
+                    ? cut.membership().hidesGroup()
+                    : cut.keyNames().size() < mainPart.groupBy().size();
         }
     }
 

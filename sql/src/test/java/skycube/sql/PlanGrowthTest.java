@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 
-class PlanUpperLimitDetectorTest {
+class PlanGrowthTest {
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -1,0 +1,19 @@
+# One rule for what an upper limit is
+
+**Found by** an independent test of alerts.
+
+**How it showed.** `coalesce(sum(bytes), 0) < 2000000` paged on a window's first records. `countif(status < 500) / greatest(count(*), 1) < 0.9` waited for the window's end.
+`countif(status >= 500) > 0.1 * count(*)` never paged while a site was down, if the rule also had a lookup or a `printf`.
+
+**Cause.** Two detectors decided whether a rule must wait for complete windows. The one for plans took every term that it did not know for a steady one.
+The one for outer SQL had no degrees, matched columns by name alone, and took unknown aggregates for steady ones.
+
+**Fix.** `Growth` has the only rules. `PlanGrowth` translates a plan into it by a switch that the compiler checks. `QueryGrowth` translates DuckDB's tree, with the names traced by `ColumnLineage`.
+What neither knows is unknown, and the rule then waits. A CASE keeps its branches apart, since `CASE WHEN hits > 50 THEN rate ELSE 0 END > 0.1` is no upper limit, and the same with `< 0.1` is one.
+`max(ts)` grows, and an aggregate is null only for want of records.
+
+**Option not taken.** A single translator would need DuckDB's tree for every rule. A plain rule is compiled without a child process, and should stay so.
+
+**Cost.** A rule on an aggregate of which nothing is known, such as `len(list(…))`, now waits for complete windows.
+
+**Test.** `RuleTraitsTest`, which puts each condition to both translators.

@@ -1,0 +1,16 @@
+# Keys were told by their names
+
+**Found by** independent tests of alerts and of SQL under faults.
+
+**How it showed.** A rule with `SELECT *` over a join sent one page for two statuses. So did `SELECT count(DISTINCT path) … GROUP BY status`, which should have been refused.
+A count that was selected as `#2` showed an estimate without bounds.
+
+**Cause.** `KeyColumnClassifier` went by names. After a `*` it took only texts for keys, and it took `#2` for a key because that has no name.
+The check for a hidden group column ran only where the hub did not group.
+
+**Fix.** `ColumnLineage` traces each column through stars, places, aliases, joins, set operations and PIVOT. `HiddenGroupCheck` refuses a rule unless each term of its
+GROUP BY is shown, or follows from one that is. A lookup's threshold follows from the column that it is joined by.
+
+**Cost.** A rule that release 0.2 took although it merged its groups goes on running, but is refused if it is put again.
+
+**Tests.** `RuleTraitsTest.theseKeysTellTheRowsApart` and `theseRulesLeaveOutWhatTellsTheirRowsApart`.

@@ -1,0 +1,62 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Trees.functionOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.DuckDbSyntaxService;
+
+/**
+ * The bounds of the aggregates over one read of the records. What the sites have sent is a lower bound of a count or sum, and all that they
+ * withhold may belong to any one group. A withheld record adds one distinct value at most. A group that is one row of its part also has that row's bounds.
+ *
+ * @param tables they must be finished
+ */
+record AggregateBounds(DuckDbSyntaxService syntax, GroupTableUnion tables, boolean isAligned) {
+    Optional<Ends> of(JsonNode node) {
+        if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
+            return Optional.of(ofTotal(node, total));
+        }
+        return Optional.of(node)
+                .filter(call -> functionOf(call).matches("count|count_star|countif"))
+                .map(call -> ofSum(call, !functionOf(call).equals("countif"), noLimit("BIGINT")));
+    }
+
+    private Ends ofTotal(JsonNode value, SiteAggregate total) {
+        JsonNode low = ofRow(total, PartBoundsColumns.LOW);
+        JsonNode high = ofRow(total, PartBoundsColumns.HIGH);
+        JsonNode wasSent = syntax.template("_0 IS NOT NULL", value);
+        boolean isNumber = Constant.isNumberType(total.type());
+        return switch (total.merge()) {
+            case SUM, NONZERO_ROWS -> ofSum(value, total.isCount(), high);
+            case MAX -> new Ends(value, high, wasSent, isNumber, true);
+            case MIN -> new Ends(low, value, wasSent, isNumber, true);
+            case KEY, NONE -> new Ends(low, high, isPositive(low), isNumber, true);
+        };
+    }
+
+    private Ends ofSum(JsonNode value, boolean isCount, JsonNode highOfRow) {
+        JsonNode low = syntax.template("coalesce(_0, 0)", value);
+        JsonNode withheld = tables.withheld(value).orElseGet(() -> noLimit("BIGINT"));
+        return new Ends(
+                low,
+                syntax.template("least(_0 + _1, _2)", low, withheld, highOfRow),
+                isCount ? syntax.template("true") : isPositive(low),
+                true,
+                true);
+    }
+
+    /** Without a record that has a value, nothing can raise a lower bound above 0. */
+    private JsonNode isPositive(JsonNode low) {
+        return syntax.template("_0 > 0", low);
+    }
+
+    private JsonNode ofRow(SiteAggregate total, String end) {
+        return isAligned ? tables.mainTable().endOfRow(total, end) : noLimit(total.type());
+    }
+
+    private JsonNode noLimit(String type) {
+        return syntax.cast(syntax.template("NULL"), type);
+    }
+}

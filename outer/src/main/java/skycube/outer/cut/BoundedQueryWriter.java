@@ -1,0 +1,173 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.columnRef;
+import static skycube.outer.tree.NodeFactory.selectFrom;
+import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.aliasOf;
+import static skycube.outer.tree.Trees.is;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.duckdb.TypedColumn;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
+
+/**
+ * Carries bounds from the aggregations over the records up through the queries around them: subqueries, joins, filters, UNION ALL and
+ * further aggregations. A query of any other form gets no bounds, and none of its rows is sure.
+ */
+final class BoundedQueryWriter {
+    private final DuckDbSyntaxService syntax;
+    private final ColumnLineage lineage;
+    private final Map<JsonNode, OuterSqlFragment> selections;
+    private final Map<JsonNode, JsonNode> others;
+    private int tables;
+
+    /** A subquery with bounds, as a table of a FROM clause. */
+    record BoundedTable(JsonNode table, BoundedQuery query, List<String> columns) {
+        Optional<Ends> endsOf(int place) {
+            return query.endsOf(place, this::column);
+        }
+
+        JsonNode isSure() {
+            return column(query.sureColumn());
+        }
+
+        JsonNode column(int place) {
+            return columnRef(aliasOf(table), columns.get(place));
+        }
+
+        List<String> furtherColumns() {
+            return columns.subList(query.firstEnd(), columns.size());
+        }
+    }
+
+    /**
+     * @param selections by the query as it was written, what each selection from the records was cut into
+     * @param others likewise, the outer SQL of each other query
+     */
+    BoundedQueryWriter(
+            DuckDbSyntaxService syntax,
+            ColumnLineage lineage,
+            Map<JsonNode, OuterSqlFragment> selections,
+            Map<JsonNode, JsonNode> others) {
+        this.syntax = syntax;
+        this.lineage = lineage;
+        this.selections = selections;
+        this.others = others;
+    }
+
+    Optional<BoundedQuery> of(JsonNode query) {
+        Optional<BoundedQuery> bounded = selections.get(query) instanceof OuterSqlFragment selection
+                ? selection.bounded().write(this::ofSubquery)
+                : Optional.ofNullable(others.get(query))
+                        .flatMap(cut -> is(query, "SELECT_NODE")
+                                ? new BoundedSelectWriter(syntax, lineage, this, lineage.selectOf(query)).write(cut)
+                                : ofUnion(query, cut));
+        bounded.ifPresent(known -> syntax.counted(known.query()));
+        return bounded;
+    }
+
+    /** The ends of a subquery that gives one value, and does not depend on the query around it. It is empty for any other node. */
+    Optional<Ends> ofSubquery(JsonNode node) {
+        if (!node.path("subquery_type").asText().equals("SCALAR")) {
+            return Optional.empty();
+        }
+        return ofTable(subqueryTable(node.at("/subquery/node"), "", List.of()))
+                .flatMap(table -> table.query()
+                        .endsOf(
+                                0,
+                                place -> with(
+                                        NodeFactory.scalarSubquery(with(
+                                                selectFrom(List.of(table.column(place)), table.table()),
+                                                "where_clause",
+                                                table.isSure())),
+                                        GroupTable.OVER_TABLE,
+                                        "")));
+    }
+
+    /** The table keeps its columns' names, and its further columns get names that no other table has. */
+    Optional<BoundedTable> ofTable(JsonNode table) {
+        if (!table.has("subquery") || !(syntax.columnsOf(table).orElse(null) instanceof List<TypedColumn> own)) {
+            return Optional.empty();
+        }
+        return of(table.at("/subquery/node"))
+                .filter(query -> query.firstEnd() == own.size())
+                .map(query -> {
+                    String name = "_b" + tables++;
+                    List<String> columns = IntStream.rangeClosed(0, query.sureColumn())
+                            .mapToObj(
+                                    place -> place < own.size() ? own.get(place).name() : name + "_" + place)
+                            .toList();
+                    return new BoundedTable(
+                            subqueryTable(query.query(), aliasOf(table).isEmpty() ? name : aliasOf(table), columns),
+                            query,
+                            columns);
+                });
+    }
+
+    private Optional<BoundedQuery> ofUnion(JsonNode union, JsonNode cut) {
+        if (!union.path("setop_type").asText().startsWith("UNION")
+                || !union.path("setop_all").asBoolean()) {
+            return Optional.empty();
+        }
+        return Lists.eachOrNone(
+                        List.of("left", "right"), side -> ofTable(subqueryTable(union.get(side), "", List.of())))
+                .flatMap(sides -> syntax.describe(union).map(columns -> ofUnion(cut, sides, columns)));
+    }
+
+    private BoundedQuery ofUnion(JsonNode cut, List<BoundedTable> sides, List<TypedColumn> columns) {
+        var united = new ArrayList<Optional<Ends>>();
+        List<List<Optional<Ends>>> bySide = List.of(new ArrayList<>(), new ArrayList<>());
+        var unknown = new Ends(syntax.template("NULL"), syntax.template("NULL"), syntax.template("false"), true, false);
+        for (TypedColumn column : columns) {
+            List<Optional<Ends>> own = sides.stream()
+                    .map(side -> Optional.of(
+                                    ColumnLineage.isByName(cut)
+                                            ? Lists.placeWhere(side.columns(), column.name()::equalsIgnoreCase)
+                                            : united.size())
+                            .filter(place -> place >= 0
+                                    && Constant.isNumberType(column.type())
+                                    && !column.type().equals("FLOAT"))
+                            .flatMap(side::endsOf))
+                    .toList();
+            boolean isNeverNegative =
+                    own.stream().allMatch(ends -> ends.orElse(unknown).isNeverNegative());
+            united.add(own.getFirst().or(own::getLast).map(ends -> isNeverNegative ? ends : unknown));
+            for (int side = 0; side < sides.size(); side++) {
+                Ends ends = own.get(side).orElse(unknown);
+                bySide.get(side).add(united.getLast().map(_ -> ends));
+            }
+        }
+        JsonNode left = withFurtherColumns(sides.getFirst(), bySide.getFirst());
+        JsonNode right = withFurtherColumns(sides.getLast(), bySide.getLast());
+        JsonNode query = with(with(cut, "left", left), "right", right);
+        if (ColumnLineage.isByName(cut)) {
+            // The columns that only the right side has come last, and must move before the further ones.
+            Stream<String> further = IntStream.rangeClosed(0, new BoundedQuery(query, united, 0).sureColumn())
+                    .mapToObj(place -> "_end" + place);
+            query = selectFrom(
+                    Stream.concat(columns.stream().map(TypedColumn::name), further)
+                            .map(name -> columnRef(name))
+                            .toList(),
+                    subqueryTable(query, "", List.of()));
+        }
+        return new BoundedQuery(query, united, columns.size());
+    }
+
+    private static JsonNode withFurtherColumns(BoundedTable side, List<Optional<Ends>> ends) {
+        List<JsonNode> own = IntStream.range(0, side.query().firstEnd())
+                .mapToObj(side::column)
+                .toList();
+        return selectFrom(
+                Lists.concat(own, GroupTable.named("_end", BoundedQuery.furtherColumns(ends, side.isSure()))),
+                side.table());
+    }
+}

@@ -1,0 +1,197 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.NodeFactory.array;
+import static skycube.outer.tree.NodeFactory.integer;
+import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.aliasOf;
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.limitOf;
+import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.modifier;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skycube.outer.cut.BoundedQueryWriter.BoundedTable;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
+
+/** Adds bounds to one SELECT that stands above the aggregations over the records. An instance is used once. */
+final class BoundedSelectWriter {
+    private final DuckDbSyntaxService syntax;
+    private final ColumnLineage lineage;
+    private final BoundedQueryWriter queries;
+    private final ColumnLineage.Select select;
+    private final KeyColumnClassifier keys;
+    private final BoundsSqlWriter ofRows;
+    /** By the table as it was written. */
+    private final Map<JsonNode, BoundedTable> byTable = new IdentityHashMap<>();
+
+    private final List<BoundedTable> tables = new ArrayList<>();
+
+    BoundedSelectWriter(
+            DuckDbSyntaxService syntax,
+            ColumnLineage lineage,
+            BoundedQueryWriter queries,
+            ColumnLineage.Select select) {
+        this.syntax = syntax;
+        this.lineage = lineage;
+        this.queries = queries;
+        this.select = select;
+        keys = new KeyColumnClassifier(lineage);
+        ofRows = new BoundsSqlWriter(
+                syntax, this::isFixed, node -> ofColumn(node).or(() -> queries.ofSubquery(node)));
+    }
+
+    /** @param cut the SELECT's outer SQL */
+    Optional<BoundedQuery> write(JsonNode cut) {
+        boolean isPlain = select.knowsAllItems()
+                && modifier(cut, "DISTINCT_MODIFIER").isEmpty()
+                && !containsOwn(cut.get("select_list"), Trees::isUnnest)
+                && isTraced(array(Lists.concat(Field.values(select.items()), select.where())));
+        // Further columns would shift the places of a later table's.
+        boolean needsPlaces =
+                is(cut.get("from_table"), "JOIN") && contains(cut, node -> is(node, "POSITIONAL_REFERENCE"));
+        return !isPlain || needsPlaces
+                ? Optional.empty()
+                : from(select.node().get("from_table"), cut.get("from_table"))
+                        .map(from -> write(with(cut, "from_table", from), isRowSure()));
+    }
+
+    private BoundedQuery write(JsonNode query, JsonNode isRowSure) {
+        BoundsSqlWriter writer = select.groups().isEmpty()
+                ? ofRows
+                : new BoundsSqlWriter(
+                        syntax,
+                        this::isFixed,
+                        node -> ofAggregate(node, isRowSure).or(() -> queries.ofSubquery(node)));
+        List<Optional<Ends>> ends = Field.values(select.items()).stream()
+                .map(item -> keys.isKey(item) ? Optional.<Ends>empty() : writer.of(item))
+                .toList();
+        JsonNode exists = select.groups()
+                .map(groups -> syntax.template(groups.isEmpty() ? "true" : "bool_or(_0)", isRowSure))
+                .orElse(isRowSure);
+        JsonNode isSure = limitOf(query).isPresent()
+                ? syntax.template("false")
+                : writer.and(List.of(exists, writer.surely(select.having())));
+        List<JsonNode> items = Lists.concat(
+                query.get("select_list")
+                        .valueStream()
+                        .map(this::withoutFurtherColumns)
+                        .toList(),
+                GroupTable.named("_end", BoundedQuery.furtherColumns(ends, isSure)));
+        return new BoundedQuery(with(query, "select_list", items), ends, ends.size());
+    }
+
+    /** A test that a row of the FROM clause surely counts, and in the group in which it is now. */
+    private JsonNode isRowSure() {
+        if (!select.groups().orElse(List.of()).stream().allMatch(this::isFixed)) {
+            return syntax.template("false");
+        }
+        // A row that a join gives has passed its fixed conditions, or was kept without a match.
+        List<JsonNode> conditions = Stream.concat(select.joinConditions().stream(), select.where().stream())
+                .filter(test -> !isFixed(test))
+                .toList();
+        return ofRows.and(
+                Lists.concat(tables.stream().map(BoundedTable::isSure).toList(), List.of(ofRows.surely(conditions))));
+    }
+
+    /** The FROM clause with bounds in its subqueries. It is empty if a row can be there for want of another. */
+    private Optional<JsonNode> from(JsonNode written, JsonNode cut) {
+        if (!ColumnLineage.readsRecords(written)) {
+            return Optional.of(cut)
+                    .filter(_ ->
+                            is(written, "EMPTY") || syntax.columnsOf(written).isPresent());
+        }
+        if (!is(written, "JOIN")) {
+            Optional<BoundedTable> table = queries.ofTable(written);
+            table.ifPresent(tables::add);
+            table.ifPresent(known -> byTable.put(written, known));
+            return table.map(BoundedTable::table);
+        }
+        String type = written.get("join_type").asText();
+        boolean onlyGainsRows = written.get("ref_type").asText().matches("REGULAR|CROSS|NATURAL")
+                && (type.equals("INNER")
+                        || (type.matches("LEFT|SEMI|ANTI")
+                                && !ColumnLineage.readsRecords(written.get("right"))
+                                && select.joinConditions().stream().allMatch(this::isFixed)));
+        return !onlyGainsRows
+                ? Optional.empty()
+                : Lists.eachOrNone(List.of("left", "right"), side -> from(written.get(side), cut.get(side)))
+                        .map(sides -> with(with(cut, "left", sides.getFirst()), "right", sides.getLast()));
+    }
+
+    private JsonNode withoutFurtherColumns(JsonNode item) {
+        if (!is(item, "STAR")) {
+            return item;
+        }
+        ObjectNode star = item.deepCopy();
+        String relation = star.get("relation_name").asText();
+        tables.stream()
+                .filter(table -> relation.isEmpty() || relation.equalsIgnoreCase(aliasOf(table.table())))
+                .forEach(table -> table.furtherColumns().forEach(star.withArray("exclude_list")::add));
+        return star;
+    }
+
+    private boolean isTraced(JsonNode tree) {
+        return !containsOwn(
+                tree,
+                node -> is(node, "STAR")
+                        || is(node, "POSITIONAL_REFERENCE")
+                        || (is(node, "COLUMN_REF") && lineage.inputOf(node).isEmpty()));
+    }
+
+    private boolean isFixed(JsonNode value) {
+        return BoundsSqlWriter.needsNoTotals(value, select.items())
+                && isTraced(value)
+                && !contains(value, node -> lineage.inputOf(node).isPresent() && !keys.isKey(node));
+    }
+
+    private Optional<Ends> ofColumn(JsonNode node) {
+        return lineage.inputOf(node)
+                .flatMap(input ->
+                        Optional.ofNullable(byTable.get(input.table())).flatMap(table -> table.endsOf(input.place())));
+    }
+
+    /** Nothing is known of the rows that are not listed, so the sure rows bound an aggregate on one side only. */
+    private Optional<Ends> ofAggregate(JsonNode call, JsonNode isRowSure) {
+        String name = functionOf(call);
+        List<JsonNode> arguments = childrenOf(call);
+        if (!name.matches("count|count_star|countif|sum|min|max")
+                || arguments.size() > 1
+                || (call.get("distinct").asBoolean() && !(name.equals("count") && isFixed(arguments.getFirst())))) {
+            return Optional.empty();
+        }
+        List<JsonNode> tests =
+                Lists.concat(member(call, "filter").stream().toList(), name.equals("countif") ? arguments : List.of());
+        JsonNode argument = arguments.isEmpty() || name.equals("countif") ? integer(1) : arguments.getFirst();
+        return ofRows.of(argument)
+                .filter(ends -> !name.equals("sum") || ends.isNeverNegative())
+                .filter(_ -> !name.matches("min|max") || !isFixed(argument))
+                .map(ends -> {
+                    JsonNode counts = ofRows.and(List.of(isRowSure, ofRows.surely(tests), ends.hasValue()));
+                    JsonNode end = with(call, "function_name", name.startsWith("count") ? "count" : name)
+                            .<ObjectNode>set("children", array(List.of(name.equals("min") ? ends.high() : ends.low())))
+                            .set("filter", counts);
+                    JsonNode none = syntax.template("CASE WHEN false THEN _0 END", end);
+                    JsonNode hasValue =
+                            syntax.template(name.matches("count|count_star") ? "true" : "bool_or(_0)", counts);
+                    boolean isCount = name.startsWith("count");
+                    return new Ends(
+                            name.equals("min") ? none : end,
+                            name.equals("min") ? end : none,
+                            hasValue,
+                            isCount || ends.isNumber(),
+                            isCount || ends.isNeverNegative());
+                });
+    }
+}

@@ -1,0 +1,295 @@
+package skycube.outer.cut;
+
+import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.elements;
+import static skycube.outer.tree.Trees.functionOf;
+import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isQuery;
+import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.limitOf;
+import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.member;
+import static skycube.outer.tree.Trees.visit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import skycube.outer.cut.ColumnLineage.Select;
+import skycube.outer.tree.Builtins;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
+import skycube.sql.Growth;
+import skycube.sql.Growth.Condition;
+
+/** Translates the expressions of a query with outer SQL into their {@link Growth}. What it does not know, it translates as unknown. */
+final class QueryGrowth {
+    private static final Pattern STEADY_AGGREGATE = Pattern.compile(
+            "arg_?(min|max).*|(min|max)_by|first|last|any_value|arbitrary|mode|bool_and|stddev.*|var_.*|variance|mad|corr|covar_.*|skewness|kurtosis.*");
+
+    /** Each of these lies among the values of its first argument. */
+    private static final Pattern TYPICAL_VALUE =
+            Pattern.compile("min|max|f?avg|median|quantile_.*|lag|lead|(first|last|nth)_value");
+
+    private final DuckDbSyntaxService syntax;
+    private final ColumnLineage lineage;
+    private final Map<ColumnLineage.Input, Growth> ofInputs = new IdentityHashMap<>();
+
+    QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage) {
+        this.syntax = syntax;
+        this.lineage = lineage;
+    }
+
+    /** Whether the query can have a row only for want of records. */
+    boolean hasUpperLimit(JsonNode query) {
+        return ColumnLineage.readsRecords(query)
+                && (limitsFromAbove(query) || queriesWithin(query).anyMatch(this::hasUpperLimit));
+    }
+
+    /** A subquery is taken from the traced expressions, since it may name the columns of this query. */
+    private Stream<JsonNode> queriesWithin(JsonNode query) {
+        if (!is(query, "SELECT_NODE")) {
+            return query.valueStream().flatMap(QueryGrowth::outermostQueries);
+        }
+        Select select = lineage.selectOf(query);
+        return Stream.of(
+                        List.of(query.get("from_table"), query.get("cte_map")),
+                        Field.values(select.items()),
+                        select.where(),
+                        select.having(),
+                        select.sorts())
+                .flatMap(List::stream)
+                .flatMap(QueryGrowth::outermostQueries);
+    }
+
+    private static Stream<JsonNode> outermostQueries(JsonNode tree) {
+        return isQuery(tree) ? Stream.of(tree) : tree.valueStream().flatMap(QueryGrowth::outermostQueries);
+    }
+
+    private boolean limitsFromAbove(JsonNode query) {
+        if (!is(query, "SELECT_NODE")) {
+            return !query.path("setop_type").asText().startsWith("UNION");
+        }
+        Select select = lineage.selectOf(query);
+        return conditionsOf(select).mayEnd()
+                || joinsOnAbsence(query.get("from_table"))
+                || (limitOf(query).isPresent() && putsLeastFirst(select.sorts(), select));
+    }
+
+    private Condition conditionsOf(Select select) {
+        return all(
+                Stream.of(select.joinConditions(), select.where(), select.having())
+                        .flatMap(List::stream)
+                        .toList(),
+                select);
+    }
+
+    private static boolean joinsOnAbsence(JsonNode from) {
+        return containsOwn(from, join -> {
+            String type = join.path("join_type").asText();
+            return (type.matches("LEFT|FULL|ANTI") && ColumnLineage.readsRecords(join.get("right")))
+                    || (type.matches("RIGHT|FULL") && ColumnLineage.readsRecords(join.get("left")));
+        });
+    }
+
+    private boolean putsLeastFirst(List<JsonNode> sorts, Select select) {
+        return sorts.stream()
+                .limit(1)
+                .anyMatch(sort -> of(sort.get("expression"), select).putsLeastFirst(is(sort, "DESCENDING")));
+    }
+
+    private Condition all(List<JsonNode> tests, Select select) {
+        return tests.stream()
+                .map(test -> of(test, select).compared("<>", Growth.of(0)))
+                .reduce(Condition.STEADY, Condition::joined);
+    }
+
+    private static Growth valueOf(Condition condition) {
+        return Growth.choice(condition, Growth.of(1), Growth.of(0));
+    }
+
+    private Growth of(JsonNode node, Select select) {
+        if (Constant.isConstant(node)) {
+            return syntax.evaluate(node).map(QueryGrowth::ofConstant).orElse(Growth.STEADY);
+        }
+        if (isWindow(node) || Builtins.isAggregate(node)) {
+            return ofAggregate(node, select);
+        }
+        List<JsonNode> operands = childrenOf(node);
+        String type = node.path("type").asText();
+        if (RecordPredicateTranslator.COMPARISONS.get(type) instanceof String operator) {
+            return valueOf(of(node.get("left"), select).compared(operator, of(node.get("right"), select)));
+        }
+        return switch (type) {
+            case "COLUMN_REF" -> lineage.inputOf(node).map(this::ofInput).orElse(Growth.UNKNOWN);
+            case "SUBQUERY" -> ofSubquery(node, select);
+            case "FUNCTION" -> ofCall(node, select);
+            case "CASE_EXPR" -> ofChoice(node, select);
+            case "OPERATOR_COALESCE" ->
+                each(operands, select).stream().reduce(Growth::or).orElseThrow();
+            case "OPERATOR_TRY" -> of(operands.getFirst(), select);
+            case "OPERATOR_CAST" -> of(node.get("child"), select);
+            case "CONJUNCTION_AND", "CONJUNCTION_OR" -> valueOf(all(operands, select));
+            case "OPERATOR_NOT" -> valueOf(all(operands, select).not());
+            case "COMPARE_BETWEEN" -> valueOf(all(RecordPredicateTranslator.between(node), select));
+            case "OPERATOR_IS_NOT_NULL" -> valueOf(hasValue(operands.getFirst()));
+            case "OPERATOR_IS_NULL" -> valueOf(hasValue(operands.getFirst()).not());
+            // The names that are not traced are its parameters.
+            case "LAMBDA" ->
+                Growth.functionOf(inputsIn(node).stream().map(this::ofInput).toList());
+            default ->
+                Growth.functionOf(each(
+                        Lists.concat(
+                                operands,
+                                node.valueStream().filter(Trees::isExpression).toList()),
+                        select));
+        };
+    }
+
+    private List<Growth> each(List<JsonNode> nodes, Select select) {
+        return nodes.stream().map(node -> of(node, select)).toList();
+    }
+
+    private static Growth ofConstant(Constant constant) {
+        if (constant.text() == null) {
+            return Growth.NULL;
+        }
+        return constant.type().equals("BOOLEAN")
+                ? Growth.of("true".equals(constant.text()) ? 1 : 0)
+                : constant.number()
+                        .map(number -> Growth.of(number.doubleValue()))
+                        .orElse(Growth.STEADY);
+    }
+
+    private Growth ofInput(ColumnLineage.Input input) {
+        Growth growth = ofInputs.get(input);
+        if (growth == null) {
+            growth = input.definitions().stream()
+                    .map(definition -> of(definition.value(), definition.select()))
+                    .reduce((one, other) -> Growth.choice(Condition.STEADY, one, other))
+                    .orElse(Growth.STEADY);
+            ofInputs.put(input, growth);
+        }
+        return growth;
+    }
+
+    private List<ColumnLineage.Input> inputsIn(JsonNode tree) {
+        var found = new ArrayList<ColumnLineage.Input>();
+        visit(tree, node -> lineage.inputOf(node).ifPresent(found::add));
+        return found;
+    }
+
+    /** What is computed from records is null for want of them. */
+    private Condition hasValue(JsonNode value) {
+        return new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
+    }
+
+    private Growth ofChoice(JsonNode choice, Select select) {
+        Growth value = of(choice.get("else_expr"), select);
+        for (JsonNode check : elements(choice.get("case_checks")).reversed()) {
+            value = Growth.choice(
+                    all(List.of(check.get("when_expr")), select), of(check.get("then_expr"), select), value);
+        }
+        return value;
+    }
+
+    private Growth ofCall(JsonNode call, Select select) {
+        List<Growth> operands = each(childrenOf(call), select);
+        if (functionOf(call).matches("greatest|least")) {
+            return operands.stream().reduce(Growth::or).orElseThrow();
+        }
+        return switch (functionOf(call) + " " + operands.size()) {
+            case "+ 1",
+                    "round 1",
+                    "round 2",
+                    "trunc 1",
+                    "trunc 2",
+                    "floor 1",
+                    "ceil 1",
+                    "ceiling 1",
+                    "epoch 1",
+                    "epoch_ms 1" -> operands.getFirst();
+            case "- 1" -> operands.getFirst().negated();
+            case "abs 1" -> operands.getFirst().or(operands.getFirst().negated());
+            case "+ 2" -> operands.getFirst().plus(operands.getLast());
+            case "- 2" -> operands.getFirst().minus(operands.getLast());
+            case "date_diff 3", "datediff 3" -> operands.getLast().minus(operands.get(1));
+            case "* 2" -> operands.getFirst().times(operands.getLast());
+            case "/ 2", "// 2", "divide 2" -> operands.getFirst().over(operands.getLast());
+            default -> Growth.functionOf(operands);
+        };
+    }
+
+    private Growth ofAggregate(JsonNode call, Select select) {
+        String name = lower(call.get("function_name").asText());
+        if (!ColumnLineage.readsRecords(select.node())) {
+            return Growth.functionOf(Lists.concat(each(childrenOf(call), select), each(select.where(), select)));
+        }
+        if (name.matches("(dense_|percent_)?rank|rank_dense|row_number|ntile|cume_dist")) {
+            return putsLeastFirst(elements(call.get("orders")), select) ? Growth.UNKNOWN : Growth.STEADY;
+        }
+        Growth rows =
+                isWindow(call) || select.groups().filter(List::isEmpty).isPresent() ? Growth.GRAND_TOTAL : Growth.TOTAL;
+        Condition filter = all(
+                member(call, isWindow(call) ? "filter_expr" : "filter").stream().toList(), select);
+        List<JsonNode> arguments =
+                name.startsWith("quantile_") && !call.at("/order_bys/orders").isEmpty()
+                        ? List.of(call.at("/order_bys/orders/0/expression"))
+                        : childrenOf(call);
+        List<Growth> values = each(arguments, select);
+        Growth first = Growth.choice(
+                filter,
+                name.matches("count(_star)?") || values.isEmpty() ? Growth.of(1) : values.getFirst(),
+                Growth.NULL);
+        if (name.matches("count(_star|_?if)?|f?sum")) {
+            return first.summedOver(rows);
+        }
+        if (name.equals("bool_or")) {
+            return valueOf(first.summedOver(rows).compared(">", Growth.of(0)));
+        }
+        if (name.equals("max") && isTime(arguments.getFirst())) {
+            return Growth.TOTAL;
+        }
+        if (TYPICAL_VALUE.matcher(name).matches()) {
+            return first.isSteady() ? Growth.STEADY : first;
+        }
+        return STEADY_AGGREGATE.matcher(name).matches() ? Growth.functionOf(List.of(first)) : Growth.UNKNOWN;
+    }
+
+    /** Whether it moves with one of a record's times, as the difference of two does not. */
+    private boolean isTime(JsonNode value) {
+        return inputsIn(value).stream()
+                        .filter(input -> lower(input.name()).matches("(event_)?ts"))
+                        .count()
+                == 1;
+    }
+
+    private Growth ofSubquery(JsonNode node, Select outer) {
+        JsonNode query = node.at("/subquery/node");
+        if (!(lineage.outputsOf(query).orElse(null) instanceof List<ColumnLineage.Output> outputs)) {
+            return Growth.UNKNOWN;
+        }
+        List<ColumnLineage.Definition> definitions = outputs.getFirst().definitions();
+        Growth value = ofInput(new ColumnLineage.Input(query, 0, "", definitions));
+        Condition passes =
+                definitions.stream().map(one -> conditionsOf(one.select())).reduce(Condition.STEADY, Condition::joined);
+        Condition hasRow = ColumnLineage.readsRecords(query) ? passes.joined(Condition.PRESENCE) : passes;
+        return switch (node.get("subquery_type").asText()) {
+            case "SCALAR" -> Growth.choice(passes, value, Growth.NULL);
+            case "EXISTS" -> valueOf(hasRow);
+            case "ANY" ->
+                valueOf(hasRow.joined(
+                        RecordPredicateTranslator.COMPARISONS.get(
+                                                node.get("comparison_type").asText())
+                                        instanceof String operator
+                                ? of(node.get("child"), outer).compared(operator, value)
+                                : Condition.UNKNOWN));
+            default -> Growth.UNKNOWN;
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package skycube.outer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Schema;
+import skycube.outer.cut.CutQuery;
+import skycube.sql.Plan;
+
+/** What alerts need to know of a rule is the same however it is spelled, and wherever it runs. */
+class RuleTraitsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        true  | coalesce(sum(bytes), 0) < 2000000
+        true  | round(sum(bytes) / 1e6, 2) < 2
+        true  | count(*) // 10 < 200
+        true  | (sum(bytes) / 1e6)::DECIMAL(12, 2) < 2
+        true  | least(count(*), 1000) < 500
+        true  | abs(count(*) - 1000) > 500
+        true  | CASE WHEN count(*) < 100 THEN 1 ELSE 0 END = 1
+        true  | sum(bytes) IS NULL
+        true  | max(ts) < now() - INTERVAL 10 SECOND
+        true  | len(list(DISTINCT path ORDER BY path)) < 200
+        true  | NOT bool_or(status = 200)
+        false | countif(status < 500) / greatest(count(*), 1) < 0.9
+        false | countif(status < 500) < 0.9 * greatest(count(*), 1)
+        false | coalesce(countif(status < 500) / nullif(count(*), 0), 0) < 0.9
+        false | countif(status >= 500) > 0.1 * count(*)
+        false | countif(status >= 500) >= 0.1 * count(*)
+        false | (count(*) - countif(status < 500)) / count(*) > 0.1
+        false | round(100 * avg(CASE WHEN status < 500 THEN 1 ELSE 0 END), 1) <= 90
+        false | CASE WHEN count(*) > 50 THEN countif(status >= 500) / count(*) ELSE 0 END > 0.1
+        false | countif(status >= 500) <> 0
+        false | coalesce(sum(bytes), 0) >= 2000000
+        false | NOT count(DISTINCT path) <= 5
+        false | quantile_disc(latency_us, 0.99) / 1000 BETWEEN 1 AND 5
+        false | max(ts - event_ts) > INTERVAL 1 MINUTE
+        false | bool_or(status = 500)
+        false | count(*) > (SELECT max(price) FROM owners)
+        """)
+    void aConditionIsAnUpperLimitOrNotWhateverOtherColumnsTheRuleHas(boolean isUpperLimit, String having)
+            throws Exception {
+        for (String column : List.of("count(*)", "printf('%d', count(*))")) {
+            assertThat(hasUpperLimit("SELECT domain, " + column + " FROM requests GROUP BY domain HAVING " + having))
+                    .as(column)
+                    .isEqualTo(isUpperLimit);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH g(d, h) AS (SELECT domain, count(*) FROM requests GROUP BY 1) SELECT d FROM g JOIN owners ON d = domain WHERE h %s price",
+                "FROM (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR status IN (200 AS fine, 500 AS bad)) WHERE bad %s 9",
+                "SELECT domain FROM requests WHERE domain IN (SELECT domain FROM requests WHERE status = 500) GROUP BY 1 HAVING count(*) %s 9",
+                "FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE EXISTS (FROM owners WHERE n %s price)",
+                "FROM (SELECT 'a' AS k, count(*) AS n FROM requests UNION ALL SELECT 'b', sum(bytes) FROM requests) WHERE #2 %s 9"
+            })
+    void aCountIsTracedThroughTheQueriesAroundIt(String sql) throws Exception {
+        assertThat(hasUpperLimit(sql.formatted("<"))).isTrue();
+        assertThat(hasUpperLimit(sql.formatted(">"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+        status         ; FROM (SELECT status, count(*) AS n FROM requests GROUP BY 1), (SELECT count(*) AS total FROM requests)
+        status meaning ; FROM (SELECT status, count(*) AS n FROM requests GROUP BY 1) JOIN meanings USING (status)
+        s              ; SELECT #1 AS s, #2 AS v FROM (SELECT status, count(DISTINCT domain) FROM requests GROUP BY 1 UNION ALL SELECT 0, 1)
+        k              ; SELECT 'a' AS k, count(*) AS n FROM requests UNION ALL BY NAME SELECT sum(bytes) AS n, 'b' AS k FROM requests
+        n              ; SELECT n, count(*) AS paths FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1) GROUP BY n
+        domain         ; SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING count(*) > price
+        d              ; SELECT d, e / n FROM (SELECT domain AS d, count(*) AS n FROM requests GROUP BY 1) JOIN (SELECT domain, sum(bytes) AS e FROM requests GROUP BY 1) ON d = domain
+        url            ; SELECT 'https://' || domain AS url, count(DISTINCT path) FROM requests GROUP BY domain
+        status         ; FROM (SELECT status, site, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR site IN ('fra', 'ams'))
+        """)
+    void theseKeysTellTheRowsApart(String keys, String sql) throws Exception {
+        CutQuery cut = Oracle.standingCut(sql);
+
+        assertThat(cut.keyNames()).containsExactly(keys.split(" "));
+        assertThat(cut.membership().hidesGroup()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT path) AS paths FROM requests GROUP BY status HAVING paths > 5",
+                "SELECT owner, count(*) FROM requests JOIN owners USING (domain) GROUP BY domain, owner",
+                "SELECT status, count(*) FROM requests JOIN owners USING (domain) GROUP BY status, owner",
+                "SELECT owner, n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) JOIN owners USING (domain)",
+                "SELECT count(*) FROM requests UNION ALL SELECT sum(bytes) FROM requests"
+            })
+    void theseRulesLeaveOutWhatTellsTheirRowsApart(String sql) throws Exception {
+        assertThat(Oracle.standingCut(sql).membership().hidesGroup()).isTrue();
+    }
+
+    private static boolean hasUpperLimit(String sql) throws InterruptedException {
+        CutQuery cut = Oracle.standingCut(sql);
+        return cut.hasOuter()
+                ? cut.membership().hasUpperLimit()
+                : Plan.compile(Schema.CDN, cut.parts().getFirst()).hasUpperLimit();
+    }
+}

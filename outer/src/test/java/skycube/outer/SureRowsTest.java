@@ -1,0 +1,63 @@
+package skycube.outer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skycube.hub.model.Answer;
+import skycube.sql.Row;
+
+/** While the parts are not exact, outer SQL keeps their bounds, and a row that these settle is not in doubt. */
+class SureRowsTest {
+    /** Each has a value named n. Its threshold is a number that all rows pass by far if it is 0, and that divides them if it is 30. */
+    static Stream<String> queries() {
+        return """
+            SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d
+            SELECT domain, count(*) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING NOT n <= %d
+            SELECT domain, median(latency_us) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING n > 50 * %d
+            SELECT domain, quantile_disc(latency_us, 0.5) AS n, arg_max(path, latency_us * 1e13 + bytes) FROM requests GROUP BY 1 HAVING n >= 50 * %d
+            SELECT domain, n FROM (SELECT domain, median(latency_us) AS n FROM requests GROUP BY 1) JOIN owners USING (domain) WHERE n > 100 * price * %d
+            SELECT domain, count(*) AS n, printf('%%d', count(*)) FROM requests GROUP BY 1 HAVING n > %d
+            SELECT owner, price, count(*) AS n FROM requests JOIN owners USING (domain) GROUP BY ALL HAVING n > price * %d
+            SELECT domain, count(*) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING countif(status >= 500) / nullif(n, 0) > %d / 100
+            SELECT domain, count(*) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING countif(status < 500) / greatest(n, 1) < 2 - %d / 24
+            SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n / (SELECT count(*) FROM requests) > %d / 300
+            FROM (SELECT domain, count(*) AS n FROM requests WHERE status >= 500 GROUP BY 1) JOIN (SELECT domain, count(*) AS hits FROM requests GROUP BY 1) USING (domain) WHERE n / hits > %d / 100
+            WITH g AS (SELECT site, count(*) AS n FROM requests GROUP BY 1) SELECT a.*, b.site AS other FROM g a JOIN g b ON a.n > b.n * %d / 30
+            FROM (SELECT 'hits' AS k, count(*) AS n FROM requests UNION ALL SELECT 'domains', count(DISTINCT domain) FROM requests) WHERE n > %d
+            SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n > %d UNION ALL BY NAME SELECT count(*) AS n, site FROM requests GROUP BY site
+            FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 4) WHERE domain LIKE '%%com' AND n > %d
+            SELECT sum(c) AS n, max(c), min(c) FROM (SELECT domain, count(*) AS c FROM requests GROUP BY 1) WHERE c > %d
+            SELECT site, count(*) AS n, countif(c > 9) FROM (SELECT site, domain, count(*) AS c FROM requests GROUP BY ALL) WHERE c > 2 GROUP BY site HAVING n > %d / 5
+            """.lines();
+    }
+
+    @ParameterizedTest
+    @MethodSource("queries")
+    void aRowThatPassesByFarIsSureAndKeepsItsLowerBound(String sql) throws Exception {
+        var oracle = new Oracle(300, 1);
+        oracle.sites.blur = new SplittableRandom(1);
+        Answer answer = oracle.answer(sql.formatted(0));
+        for (int tries = 0; tries < 20 && answer.exact(); tries++) {
+            answer = oracle.answer(sql.formatted(0));
+        }
+
+        int n = answer.columns().indexOf("n");
+        assertThat(answer.exact()).isFalse();
+        assertThat(Oracle.rowsOf(answer))
+                .filteredOn(row -> !row.maybe())
+                .isNotEmpty()
+                .noneMatch(row -> row.values().get(n) instanceof Row.Bounded bounds && bounds.low() == null);
+    }
+
+    @ParameterizedTest
+    @MethodSource("queries")
+    void nearItsThresholdNoBoundIsFalseAndNoSureRow(String sql) throws Exception {
+        for (int seed = 0; seed < Integer.getInteger("seeds", 1); seed++) {
+            new Oracle(300, seed).check(sql.formatted(30), sql.formatted(30));
+            Oracle.withNulls(40, seed).check(sql.formatted(3), sql.formatted(3));
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package skycube.sql;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a value changes with more of the same traffic. It alone decides what an <em>upper limit</em> is: a condition that more traffic can
+ * end, such as {@code count(*) < 100}. A limit on a ratio or a mean is none. Both the sites' dialect and the outer SQL are translated
+ * into it, so a rule is judged alike wherever it runs. Immutable.
+ */
+public final class Growth {
+    /** What more of the same traffic can do to a condition. */
+    public record Condition(boolean mayEnd, boolean mayBegin) {
+        public static final Condition STEADY = new Condition(false, false);
+        public static final Condition UNKNOWN = new Condition(true, true);
+        /** That there is some record of a kind. */
+        public static final Condition PRESENCE = new Condition(false, true);
+
+        public Condition not() {
+            return new Condition(mayBegin, mayEnd);
+        }
+
+        /** For an AND as for an OR. */
+        public Condition joined(Condition other) {
+            return new Condition(mayEnd || other.mayEnd, mayBegin || other.mayBegin);
+        }
+    }
+
+    /** A summand. Its degree is 0 if it is steady, and {@link #LINEAR} if it doubles with the traffic. */
+    private record Term(long degree, boolean isPositive) {}
+
+    /**
+     * One of the values that a CASE may give.
+     *
+     * @param constant the value, if that is known
+     * @param mayLapse whether more traffic can make another branch take its place
+     */
+    private record Branch(Set<Term> terms, @Nullable Double constant, boolean mayLapse) {
+        static Branch of(double constant, boolean mayLapse) {
+            return new Branch(constant == 0 ? Set.of() : Set.of(new Term(0, constant > 0)), constant, mayLapse);
+        }
+
+        long degree() {
+            return terms.stream().mapToLong(Term::degree).max().orElse(0);
+        }
+    }
+
+    private static final long LINEAR = 1_000;
+    private static final int MAX_BRANCHES = 64;
+    private static final int MAX_TERMS = 64;
+
+    /** A key, a mean, an extreme or a percentile. */
+    public static final Growth STEADY = ofDegree(0);
+
+    /** A count or a sum of a row's own records. */
+    public static final Growth TOTAL = ofDegree(LINEAR);
+
+    /** A count or a sum of all rows' records. A row's own outgrow it, so that a share which is too small counts as an upper limit. */
+    public static final Growth GRAND_TOTAL = ofDegree(LINEAR - 1);
+
+    public static final Growth NULL = new Growth(List.of());
+
+    /** Any condition on it counts as an upper limit, since a late page is better than a false one. */
+    public static final Growth UNKNOWN =
+            new Growth(List.of(new Branch(Set.of(new Term(0, true), new Term(0, false)), null, true)));
+
+    private final List<Branch> branches;
+
+    private Growth(List<Branch> branches) {
+        this.branches = branches;
+    }
+
+    public static Growth of(double constant) {
+        return new Growth(List.of(Branch.of(constant, false)));
+    }
+
+    public static Growth choice(Condition condition, Growth whenTrue, Growth otherwise) {
+        return anyOf(Stream.concat(whenTrue.lapsing(condition.mayEnd()), otherwise.lapsing(condition.mayBegin())));
+    }
+
+    /** The value of a function of which nothing is known. */
+    public static Growth functionOf(List<Growth> arguments) {
+        return arguments.stream().allMatch(Growth::isSteady) ? STEADY : UNKNOWN;
+    }
+
+    public boolean isSteady() {
+        return branches.stream()
+                .allMatch(branch -> !branch.mayLapse && branch.terms.stream().allMatch(term -> term.degree == 0));
+    }
+
+    public Growth plus(Growth other) {
+        return combined(other, Double::sum, (left, right) -> Stream.concat(left.terms.stream(), right.terms.stream()));
+    }
+
+    public Growth minus(Growth other) {
+        return plus(other.negated());
+    }
+
+    public Growth negated() {
+        return times(of(-1));
+    }
+
+    public Growth times(Growth other) {
+        return combined(other, (left, right) -> left * right, (left, right) -> product(left, right.terms.stream()));
+    }
+
+    /** A divisor goes by its fastest terms, so {@code errors / (hits + 1)} is a ratio. */
+    public Growth over(Growth divisor) {
+        return combined(
+                anyOf(divisor.branches.stream().filter(branch -> !branch.terms.isEmpty())),
+                (left, right) -> left / right,
+                (left, right) -> product(
+                        left,
+                        right.terms.stream()
+                                .filter(term -> term.degree == right.degree())
+                                .map(term -> new Term(-term.degree, term.isPositive))));
+    }
+
+    /** For {@code greatest}, {@code least} and {@code coalesce}. A value that grows is more than a mere guard beside it, so it counts alone. */
+    public Growth or(Growth other) {
+        return isSteady() == other.isSteady() ? choice(Condition.STEADY, this, other) : isSteady() ? other : this;
+    }
+
+    /** The sum of this value over rows whose number grows like that. */
+    public Growth summedOver(Growth rows) {
+        long least = rows.branches.getFirst().degree();
+        List<Branch> summands =
+                branches.stream().filter(branch -> !branch.terms.isEmpty()).toList();
+        Set<Term> terms = summands.stream()
+                .flatMap(branch -> branch.terms.stream())
+                .map(term -> new Term(term.degree > LINEAR ? term.degree : least, term.isPositive))
+                .collect(Collectors.toSet());
+        return anyOf(Stream.of(new Branch(terms, null, summands.stream().anyMatch(Branch::mayLapse))));
+    }
+
+    /** @param operator such as {@code <=} */
+    public Condition compared(String operator, Growth other) {
+        return compared(Comparison.of(operator), other);
+    }
+
+    Condition compared(Comparison comparison, Growth other) {
+        List<Branch> excess = minus(other).branches;
+        return new Condition(
+                excess.stream().anyMatch(branch -> mayEnd(branch, comparison)),
+                excess.stream().anyMatch(branch -> mayEnd(branch, comparison.negated())));
+    }
+
+    /** Whether a sort by this value can put a row first for its want of records. */
+    public boolean putsLeastFirst(boolean isDescending) {
+        return branches.stream()
+                .anyMatch(branch -> (branch.mayLapse && !(isDescending && branch.terms.isEmpty()))
+                        || onlyMoves(branch, !isDescending));
+    }
+
+    /** Whether the branch can compare so with zero, and cease to. */
+    private static boolean mayEnd(Branch excess, Comparison comparison) {
+        return mayHold(excess, comparison)
+                && (excess.mayLapse
+                        || switch (comparison) {
+                            case GREATER -> mayReachZero(excess, false);
+                            case LESS -> mayReachZero(excess, true);
+                            case UNEQUAL -> mayReachZero(excess, false) || mayReachZero(excess, true);
+                            case AT_LEAST -> mayPassZero(excess, false);
+                            case AT_MOST -> mayPassZero(excess, true);
+                            case EQUAL -> mayPassZero(excess, false) || mayPassZero(excess, true);
+                        });
+    }
+
+    private static boolean mayHold(Branch excess, Comparison comparison) {
+        if (excess.constant instanceof Double known) {
+            return comparison.holds((int) Math.signum(known));
+        }
+        Set<Integer> signs =
+                excess.terms.stream().map(term -> term.isPositive ? 1 : -1).collect(Collectors.toSet());
+        boolean isAwayFromZero = signs.size() == 1 && excess.terms.stream().anyMatch(term -> term.degree == 0);
+        return signs.stream().anyMatch(comparison::holds) || (comparison.holds(0) && !isAwayFromZero);
+    }
+
+    /** Whether a term of that direction outgrows one of the other. */
+    private static boolean mayReachZero(Branch value, boolean isUpwards) {
+        return value.terms.stream()
+                .filter(term -> term.isPositive == isUpwards)
+                .anyMatch(faster -> value.terms.stream()
+                        .anyMatch(term -> term.isPositive != isUpwards && term.degree < faster.degree));
+    }
+
+    /** It includes a count, which is zero only until the first record. */
+    private static boolean mayPassZero(Branch value, boolean isUpwards) {
+        return mayReachZero(value, isUpwards) || onlyMoves(value, isUpwards);
+    }
+
+    private static boolean onlyMoves(Branch value, boolean isUpwards) {
+        return value.degree() > 0
+                && value.terms.stream().noneMatch(term -> term.degree > 0 && term.isPositive != isUpwards);
+    }
+
+    private Growth combined(
+            Growth other, DoubleBinaryOperator ofConstants, BiFunction<Branch, Branch, Stream<Term>> ofTerms) {
+        return anyOf(branches.stream()
+                .flatMap(left -> other.branches.stream().map(right -> {
+                    boolean mayLapse = left.mayLapse || right.mayLapse;
+                    return left.constant instanceof Double one && right.constant instanceof Double another
+                            ? Branch.of(ofConstants.applyAsDouble(one, another), mayLapse)
+                            : new Branch(ofTerms.apply(left, right).collect(Collectors.toSet()), null, mayLapse);
+                })));
+    }
+
+    private static Stream<Term> product(Branch left, Stream<Term> right) {
+        return right.flatMap(one -> left.terms.stream()
+                .map(other -> new Term(one.degree + other.degree, one.isPositive == other.isPositive)));
+    }
+
+    private Stream<Branch> lapsing(boolean mayLapse) {
+        return branches.stream().map(branch -> new Branch(branch.terms, branch.constant, branch.mayLapse || mayLapse));
+    }
+
+    private static Growth anyOf(Stream<Branch> branches) {
+        List<Branch> all = branches.distinct().toList();
+        return all.size() > MAX_BRANCHES || all.stream().anyMatch(branch -> branch.terms.size() > MAX_TERMS)
+                ? UNKNOWN
+                : new Growth(all);
+    }
+
+    private static Growth ofDegree(long degree) {
+        return new Growth(List.of(new Branch(Set.of(new Term(degree, true)), null, false)));
+    }
+}

@@ -1,0 +1,68 @@
+package skycube.sql;
+
+import skycube.cube.Fold;
+
+/** Translates a plan's terms and conditions into their {@link Growth}. */
+final class PlanGrowth {
+    private PlanGrowth() {}
+
+    static boolean hasUpperLimit(CompiledPlan plan) {
+        return of(plan.having()).mayEnd()
+                || (plan.limit().isPresent() && plan.orderBy().stream().limit(1).anyMatch(PlanGrowth::putsLeastFirst));
+    }
+
+    private static boolean putsLeastFirst(UncertainGroupOrder.Sort sort) {
+        return sort.value() instanceof TypedNumber number && of(number.term()).putsLeastFirst(sort.descending());
+    }
+
+    private static Growth.Condition of(HavingCondition condition) {
+        return switch (condition) {
+            case HavingCondition.Junction junction ->
+                junction.terms().stream().map(PlanGrowth::of).reduce(Growth.Condition.STEADY, Growth.Condition::joined);
+            case HavingCondition.Compare(Comparison comparison, NumericTerm left, NumericTerm right) ->
+                of(left).compared(comparison, of(right));
+            case HavingCondition.OnKey _ -> Growth.Condition.STEADY;
+        };
+    }
+
+    private static Growth of(NumericTerm term) {
+        return switch (term) {
+            case AggregateTerm.Count _, AggregateTerm.Sum _ -> Growth.TOTAL;
+            case AggregateTerm.Extreme extreme ->
+                extreme.isTime() && extreme.fold() == Fold.MAX ? Growth.TOTAL : Growth.STEADY;
+            case AggregateTerm.Percentile _, ContinuousPercentile _, Average _, NumericTerm.KeyValue _ -> Growth.STEADY;
+            case NumericTerm.Constant(Number value) -> Growth.of(value.doubleValue());
+            case ConditionalTerm.Null _ -> Growth.NULL;
+            case NumericTerm.Floating(NumericTerm whole, double divisor) ->
+                of(whole).over(Growth.of(divisor));
+            // Rounding may change a number's scale, so only its sign is still known.
+            case Rounded rounded -> of(rounded.operand()).times(Growth.STEADY);
+            case NumericTerm.Quotient quotient -> of(quotient.dividend()).over(of(quotient.divisor()));
+            case IntegerDivision(NumericTerm dividend, NumericTerm divisor) ->
+                of(dividend).over(of(divisor));
+            case ConditionalTerm(var condition, var whenTrue, var otherwise) ->
+                Growth.choice(of(condition), of(whenTrue), of(otherwise));
+            case NullSkippingTerm(var _, var left, var right) ->
+                testsForNull(left)
+                        ? Growth.choice(Growth.Condition.PRESENCE, Growth.of(0), of(right))
+                        : of(left).or(of(right));
+            case NumericTerm.Arithmetic(ArithmeticOperator operator, NumericTerm left, NumericTerm right, boolean _) ->
+                switch (operator) {
+                    case ADD -> of(left).plus(of(right));
+                    case SUBTRACT -> of(left).minus(of(right));
+                    case MULTIPLY -> of(left).times(of(right));
+                    case DIVIDE -> of(left).over(of(right));
+                };
+        };
+    }
+
+    /** The dialect spells {@code x IS NULL}, for an aggregate, as {@code coalesce(x * 0, 1) = 1}. */
+    private static boolean testsForNull(NumericTerm term) {
+        return term
+                        instanceof
+                        NumericTerm.Arithmetic(var operator, var value, NumericTerm.Constant(Number factor), var _)
+                && operator == ArithmeticOperator.MULTIPLY
+                && factor.doubleValue() == 0
+                && !(value instanceof NumericTerm.KeyValue);
+    }
+}
