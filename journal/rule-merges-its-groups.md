@@ -3,7 +3,7 @@
 **Found by** independent tests of alerts and of SQL under faults.
 
 **How it showed.** A rule with `SELECT *` over a join sent one page for two statuses. So did `SELECT count(DISTINCT path) … GROUP BY status`, which should have been refused.
-A count that was selected as `#2` showed an estimate without bounds.
+A count that was selected as `#2` showed an estimate without bounds. A group column with a subquery or a rank in it was no label of the scrape.
 
 **Cause.** `KeyColumnClassifier` went by names. After a `*` it took only texts for keys, and it took `#2` for a key because that has no name.
 The check for a hidden group column ran only where the hub did not group.

@@ -56,14 +56,13 @@ public final class OneTimeSqlRunner {
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         CutQuery cut = plan.isPresent()
                 ? CutQuery.of(plan.get())
-                : cut(question, question.to().orElseGet(source::newestSealed), isAbandoned)
-                        .cut();
+                : cut(question, endOf(question), isAbandoned).cut();
         return scope.restrict(cut, schema);
     }
 
     /** @param isAbandoned any thread may test it. Once it holds, the work is stopped */
     public TypedAnswer answer(OneTimeQuestion question, BooleanSupplier isAbandoned) throws InterruptedException {
-        long to = question.to().orElseGet(source::newestSealed);
+        long to = endOf(question);
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         QueryCutter.Result result = plan.isPresent() && question.from().isPresent()
                 ? new QueryCutter.Result(
@@ -98,6 +97,12 @@ public final class OneTimeSqlRunner {
                     result.tables().stream().allMatch(use -> use.table().isFinal());
             return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
         }
+    }
+
+    /** Without {@code to}, it is the newest time that is sealed, or else the end of the first slice. */
+    private long endOf(OneTimeQuestion question) {
+        return question.to()
+                .orElseGet(() -> Math.max(source.newestSealed(), question.from().orElse(0) + Span.SLICE_MILLIS));
     }
 
     private QueryPartFetcher fetcher(CutQuery cut, List<Plan> plans, BooleanSupplier isAbandoned) {

@@ -2,10 +2,13 @@ package skycube.outer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -57,6 +60,30 @@ class AgainstDuckDbTest {
             oracle.check(sql, sql);
             Oracle.withNulls(60, seed).check(sql, sql);
         }
+    }
+
+    @Test
+    void aQuestionThatBeginsAfterTheNewestSealStillTestsItsTimes() throws Exception {
+        var oracle = new Oracle(1, 1);
+        var late = new HashMap<>(oracle.sites.records.removeFirst());
+        late.put("ts", PlainSites.END + 2_000);
+        oracle.sites.records.add(late);
+        String sql = "SELECT countif(epoch_ms(ts) > %d AND ts < now()) FROM requests".formatted(PlainSites.END + 1_000);
+
+        var question = new OneTimeQuestion(sql, OptionalLong.of(PlainSites.END), OptionalLong.empty(), 60_000);
+
+        assertThat(Oracle.rowsOf(oracle.product.answer(question, () -> false).answer())
+                        .getFirst()
+                        .values())
+                .containsExactly(new Row.Exact(1L));
+    }
+
+    @Test
+    void anAggregateOfTheRecordsWithinAnotherSubqueryIsRefused() {
+        String sql =
+                "SELECT status, (SELECT count(*) FROM meanings m WHERE m.status <= 2 * count(r.status)) FROM requests r GROUP BY 1";
+
+        assertThatThrownBy(() -> Oracle.cut(sql)).hasMessageContaining("in a subquery of their own");
     }
 
     @Test

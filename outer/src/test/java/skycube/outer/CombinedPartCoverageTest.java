@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.hub.model.Answer;
@@ -27,33 +28,32 @@ class CombinedPartCoverageTest {
     }
 
     @Test
-    void partsAtTwoPositionsClaimNoValue() throws Exception {
+    void aDivisorThatIsBehindLeavesAShareOnlyItsUpperBound() throws Exception {
         Answer answer = answerOf(List.of(covering("fra", 7)), List.of(), List.of(covering("fra", 9)), List.of());
 
-        assertClaimsNothing(answer);
+        assertShares(answer, share -> new Row.Bounded(share, null, share));
         assertThat(answer.sites()).containsExactly(covering("fra", 9));
     }
 
     @Test
-    void aSiteThatOnePartLacksIsMissingAndNoValueIsClaimed() throws Exception {
+    void aSiteThatTheDividendLacksIsMissingAndLeavesOnlyTheLowerBound() throws Exception {
         Answer answer = answerOf(
                 List.of(covering("fra", 7), covering("gru", 3)),
                 List.of(),
                 List.of(covering("fra", 7)),
                 List.of("gru"));
 
-        assertClaimsNothing(answer);
+        assertShares(answer, share -> new Row.Bounded(share, share, null));
+        assertThat(answer.unlisted()).containsEntry("share", new Row.Bounded(null, null, null));
         assertThat(answer.missing()).containsExactly("gru");
     }
 
-    private static void assertClaimsNothing(Answer answer) {
+    private static void assertShares(Answer answer, Function<Number, Row.Bounded> boundsOfEstimate) {
         assertThat(answer.exact() || answer.isFinal()).isFalse();
-        assertThat(answer.unlisted()).containsEntry("share", new Row.Bounded(null, null, null));
-        assertThat(Oracle.rowsOf(answer)).hasSize(3).allSatisfy(row -> {
-            assertThat(row.maybe()).isTrue();
-            assertThat(row.values().getLast())
-                    .isEqualTo(new Row.Bounded((Number) row.values().getLast().shown(), null, null));
-        });
+        assertThat(Oracle.rowsOf(answer))
+                .hasSize(3)
+                .map(row -> row.values().getLast())
+                .allSatisfy(share -> assertThat(share).isEqualTo(boundsOfEstimate.apply((Number) share.shown())));
     }
 
     private static Answer.Coverage covering(String site, long through) {

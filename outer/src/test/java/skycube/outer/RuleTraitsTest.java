@@ -73,6 +73,8 @@ class RuleTraitsTest {
         n              ; SELECT n, count(*) AS paths FROM (SELECT path, count(*) AS n FROM requests GROUP BY 1) GROUP BY n
         domain         ; SELECT domain FROM requests JOIN owners USING (domain) GROUP BY domain, price HAVING count(*) > price
         d              ; SELECT d, e / n FROM (SELECT domain AS d, count(*) AS n FROM requests GROUP BY 1) JOIN (SELECT domain, sum(bytes) AS e FROM requests GROUP BY 1) ON d = domain
+        who            ; SELECT domain IN (SELECT domain FROM owners) AS who, count(*) FROM requests GROUP BY 1
+        who            ; SELECT if(place < 3, domain, '') AS who, sum(n) FROM (SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1) GROUP BY 1
         url            ; SELECT 'https://' || domain AS url, count(DISTINCT path) FROM requests GROUP BY domain
         status         ; FROM (SELECT status, site, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR site IN ('fra', 'ams'))
         """)

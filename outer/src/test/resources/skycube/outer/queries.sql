@@ -198,3 +198,14 @@ SELECT count(*) FROM requests WHERE path LIKE '/a$_b%' ESCAPE '$' OR regexp_matc
 SELECT max(m), sum(n) FILTER (WHERE site = 'fra') FROM (SELECT site, path, max(bytes) FILTER (WHERE status = 500) AS m, count(*) AS n FROM requests GROUP BY ALL)
 SELECT count(*) FROM requests WHERE greatest(domain, 'b' COLLATE nocase) = 'b'
 SELECT sum(status // 100), sum(bytes % 7), avg(status::BOOLEAN::INTEGER), sum((status / 7)::DECIMAL(9, 1)) FROM requests
+
+-- A subquery's column is a column, whatever its value.
+SELECT kind, count(*) AS n FROM (SELECT 'teapot' AS kind, * FROM requests WHERE status = 418) GROUP BY ALL
+SELECT n, sum(b) FROM (SELECT path, site, count(*) AS n, sum(bytes) AS b FROM requests GROUP BY ALL) GROUP BY ALL
+SELECT a, b, count(*) AS n FROM (SELECT status AS a, status AS b FROM requests) GROUP BY ROLLUP(b, a)
+SELECT a + 1, b, median(v) FROM (SELECT status AS a, status + 1 AS b, latency_us AS v FROM requests) GROUP BY CUBE(a, b)
+SELECT coalesce(kind, 'all'), grouping(kind), count(*) FROM (SELECT 'web' AS kind FROM requests) GROUP BY ROLLUP(kind)
+SELECT coalesce(k, 'all'), status + 1 FROM (SELECT 'x' AS k, status, status + 1 AS next FROM requests GROUP BY ROLLUP(k, status, next))
+SELECT status AS a, status AS b, count(*) FROM requests GROUP BY ROLLUP(a, b)
+SELECT 'x' AS k, count(*) FROM requests GROUP BY ROLLUP(k) HAVING k IS NULL
+SELECT list_transform([1, 2], x -> x + 1), (SELECT max(price) FROM owners), count(*) FROM requests WHERE status = 418 GROUP BY ALL

@@ -171,7 +171,9 @@ final class AggregationCutter {
                     value -> BoundsSqlWriter.needsNoTotals(value, selection.items()),
                     value -> aggregates.of(value).or(() -> subqueries.apply(value)));
             List<Optional<Ends>> ends = Field.values(selection.items()).stream()
-                    .map(item -> BoundsSqlWriter.isOfKeysOnly(item) ? Optional.<Ends>empty() : endsWriter.of(item))
+                    .map(item -> KeyColumnClassifier.isOfGroups(item, selection.groups())
+                            ? Optional.<Ends>empty()
+                            : endsWriter.of(item))
                     .toList();
             List<JsonNode> further = BoundedQuery.furtherColumns(ends, isSure(folding, tables.mainTable(), endsWriter));
             var _ = ofBoundedSize(array(further));
@@ -237,7 +239,7 @@ final class AggregationCutter {
     }
 
     private ColumnBounds boundsOf(JsonNode item, boolean hasRowColumn, GroupTable table) {
-        if (BoundsSqlWriter.isOfKeysOnly(item)) {
+        if (KeyColumnClassifier.isOfGroups(item, selection.groups())) {
             return ColumnBounds.of(CutQuery.Bounds.KEY);
         }
         return printer.value(item)

@@ -28,6 +28,10 @@ record Field(String table, String name, JsonNode value, boolean isHidden) {
                 .toList();
     }
 
+    Field withValue(JsonNode other) {
+        return new Field(table, name, other, isHidden);
+    }
+
     static List<JsonNode> values(List<Field> fields) {
         return fields.stream().map(Field::value).toList();
     }

@@ -1,8 +1,12 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.rewrite;
+import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
@@ -48,6 +52,15 @@ final class KeyColumnClassifier {
                 .toList();
     }
 
+    /** Whether an item of an aggregation needs only those terms of its GROUP BY, which may have subqueries. */
+    static boolean isOfGroups(JsonNode item, List<JsonNode> groups) {
+        return BoundsSqlWriter.isOfKeysOnly(rewrite(
+                item,
+                node -> isExpression(node) && groups.stream().anyMatch(group -> same(group, node))
+                        ? integer(0)
+                        : null));
+    }
+
     /** @param value one whose names are traced */
     boolean isKey(JsonNode value) {
         return of(value, false) == Kind.KEY;
@@ -56,7 +69,10 @@ final class KeyColumnClassifier {
     private Kind of(List<ColumnLineage.Definition> definitions) {
         // What an aggregation groups by is its key, even if that is a count.
         return last(definitions.stream()
-                .map(one -> one.select().groups().isPresent() && BoundsSqlWriter.isOfKeysOnly(one.value())
+                .map(one -> one.select()
+                                .groups()
+                                .filter(groups -> isOfGroups(one.value(), groups))
+                                .isPresent()
                         ? Kind.KEY
                         : of(one.value(), false)));
     }

@@ -4,6 +4,7 @@ import static skycube.outer.tree.NodeFactory.aliased;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.findOwn;
 import static skycube.outer.tree.Trees.functionOf;
@@ -36,6 +37,7 @@ import skycube.duckdb.TypedColumn;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
+import skycube.outer.tree.UnsupportedQueryException;
 
 /**
  * Resolves the names in one SELECT's expressions as DuckDB does. A name that it does not know stays, since it belongs to an
@@ -168,6 +170,7 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
         return rewrite(tree, node -> {
             if (is(node, "SELECT_NODE")) {
                 List<Field> unshadowed = visibleWithin(node, visible);
+                node.forEach(clause -> refuseOuterAggregate(clause, unshadowed));
                 return rewriteChildren(node, child -> resolve(child, unshadowed));
             }
             if (takesLambda(node)) {
@@ -184,6 +187,23 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                             .orElse(node)
                     : null;
         });
+    }
+
+    /** SQL gives an aggregate to the outer query if it reads only that one's columns, wherever it stands. */
+    private void refuseOuterAggregate(JsonNode clause, List<Field> outer) {
+        findOwn(
+                        clause,
+                        call -> Builtins.isAggregate(call)
+                                && contains(call, node -> is(node, "COLUMN_REF"))
+                                && !contains(
+                                        call,
+                                        node -> is(node, "COLUMN_REF")
+                                                && lookUp(namesOf(node), outer).isEmpty()))
+                .ifPresent(call -> {
+                    throw new UnsupportedQueryException(
+                            call,
+                            "an aggregate of the records is not served within another subquery. Aggregate them in a subquery of their own, and use its column here");
+                });
     }
 
     private static JsonNode placed(JsonNode value, JsonNode reference) {

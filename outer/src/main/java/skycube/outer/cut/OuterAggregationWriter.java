@@ -10,6 +10,7 @@ import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.selectFrom;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
@@ -154,7 +155,10 @@ final class OuterAggregationWriter {
 
     private @Nullable JsonNode groupWithin(JsonNode node) {
         return isExpression(node)
-                ? tables.groupOf(node).filter(_ -> !Constant.isConstant(node)).orElse(null)
+                ? tables.groupOf(node)
+                        .filter(_ -> !Constant.isConstant(node)
+                                || contains(node, part -> part.has(RecordQueryFinder.COLUMN_PLACE)))
+                        .orElse(null)
                 : null;
     }
 }

@@ -3,17 +3,21 @@ package skycube.outer.cut;
 import static skycube.outer.tree.NodeFactory.allOf;
 import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.NodeFactory.ascending;
+import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
+import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.isUnnest;
 import static skycube.outer.tree.Trees.isWindow;
 import static skycube.outer.tree.Trees.limitOf;
 import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.modifier;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
 import static skycube.outer.tree.Trees.sortsOf;
 
@@ -31,6 +35,7 @@ import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
 import skycube.outer.tree.UnsupportedQueryException;
 
@@ -38,6 +43,9 @@ import skycube.outer.tree.UnsupportedQueryException;
 final class RecordQueryFinder {
     /** The member that marks a sort which the query did not ask for. */
     static final String BREAKS_TIES = "breaks_ties";
+
+    /** The member that says which column a value stands for, where its being a column matters to GROUP BY. */
+    static final String COLUMN_PLACE = "column_place";
 
     private final DuckDbSyntaxService syntax;
     private final RecordColumns columns;
@@ -139,7 +147,7 @@ final class RecordQueryFinder {
         if (!reaggregation.isPossible() || inner.has(Trees::isSubquery)) {
             return Optional.empty();
         }
-        NameScope scope = NameScope.ofSelect(syntax, inner.items(), outer);
+        NameScope scope = scopeOf(outer, inner.items());
         Records records = inner.records().filteredBy(conditions(outer, "where_clause", scope::bind));
         return reaggregation.flatten(aggregation(outer, records, scope)).map(RecordsRelation.class::cast);
     }
@@ -149,7 +157,7 @@ final class RecordQueryFinder {
             throw new UnsupportedQueryException(
                     star, "COLUMNS, RENAME and #n among records are not served; name the columns");
         });
-        NameScope scope = NameScope.ofSelect(syntax, from.fields(), select);
+        NameScope scope = scopeOf(select, from.fields());
         Records records = from.filteredBy(conditions(select, "where_clause", scope::bind));
         if (aggregates(select)) {
             Selection selection = aggregation(select, records, scope);
@@ -210,18 +218,66 @@ final class RecordQueryFinder {
     }
 
     static List<JsonNode> groupsOf(JsonNode select, NameScope scope) {
-        return groupsByAll(select)
-                ? Field.values(scope.aliases()).stream()
-                        .filter(RecordQueryFinder::isGroupedByAll)
-                        .toList()
-                : select.get("group_expressions")
-                        .valueStream()
-                        .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
+        if (!groupsByAll(select)) {
+            return select.get("group_expressions")
+                    .valueStream()
+                    .map(term -> scope.itemAt(term).orElseGet(() -> scope.bind(term)))
+                    .toList();
+        }
+        // A subquery's column is grouped by even if it is a constant or an aggregate there.
+        List<Field> opaque = scope.columns().stream()
+                .map(column -> column.withValue(with(NodeFactory.columnRef(column.name()), COLUMN_PLACE, "")))
+                .toList();
+        List<Field> asWritten =
+                NameScope.ofSelect(scope.syntax(), opaque, select).aliases();
+        return IntStream.range(0, asWritten.size())
+                .filter(place -> isGroupedByAll(asWritten.get(place).value()))
+                .mapToObj(place -> scope.aliases().get(place).value())
+                .toList();
+    }
+
+    /** Grouping sets make each column null by itself, so two columns must then differ even if their values are equal or constant. */
+    private NameScope scopeOf(JsonNode select, List<Field> fields) {
+        List<Field> distinct = select.get("group_sets").size() <= 1
+                ? fields
+                : IntStream.range(0, fields.size())
+                        .mapToObj(place -> fields.get(place)
+                                .withValue(with(fields.get(place).value(), COLUMN_PLACE, String.valueOf(place))))
                         .toList();
+        NameScope scope = NameScope.ofSelect(syntax, distinct, select);
+        if (select.get("group_sets").size() > 1) {
+            markGroupedItems(select, scope);
+        }
+        return scope;
+    }
+
+    /** The same holds for the items that GROUP BY names by their aliases or places. */
+    private static void markGroupedItems(JsonNode select, NameScope scope) {
+        List<JsonNode> groups = groupsOf(select, scope);
+        for (JsonNode term : select.get("group_expressions")) {
+            String name = String.join(".", namesOf(term));
+            int place = scope.itemAt(term).isPresent()
+                    ? term.at("/value/value").asInt() - 1
+                    : scope.columns().stream().anyMatch(column -> column.isCalled("", name))
+                            ? -1
+                            : Lists.placeWhere(scope.aliases(), item -> item.isCalled("", name));
+            if (place >= 0
+                    && scope.aliases().get(place) instanceof Field item
+                    && (Constant.isConstant(item.value())
+                            || groups.stream()
+                                            .filter(group -> same(group, item.value()))
+                                            .count()
+                                    > 1)) {
+                scope.aliases().set(place, item.withValue(with(item.value(), COLUMN_PLACE, "item " + place)));
+            }
+        }
     }
 
     private static boolean isGroupedByAll(JsonNode item) {
-        return !Constant.isConstant(item) && !containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
+        JsonNode ownNames = rewrite(item, node -> is(node, "LAMBDA") || isQuery(node) ? integer(0) : null);
+        boolean readsColumn =
+                contains(item, node -> node.has(COLUMN_PLACE)) || contains(ownNames, node -> is(node, "COLUMN_REF"));
+        return readsColumn && !containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
     }
 
     private Selection distinctValues(JsonNode select, JsonNode distinct, Records records, NameScope scope) {
@@ -289,6 +345,7 @@ final class RecordQueryFinder {
                 && modifier(outer, "DISTINCT_MODIFIER").isEmpty()
                 && !contains(clauses, node -> isWindow(node) || isUnnest(node));
         return inner.aggregates()
+                && inner.hasPlainGroups()
                 && inner.qualify().isEmpty()
                 && inner.distinct().isEmpty()
                 && !inner.has(Trees::isUnnest)
