@@ -105,8 +105,8 @@ class DataFolderTest {
                 "skycube 1 hub east %08x\n".formatted(FileOperations.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
-        Files.writeString(folder.resolve("identity"), new OwnerLabel(9, "hub east").line());
-        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 9");
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(99, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 99");
     }
 
     @ParameterizedTest

@@ -11,7 +11,7 @@ public record FormatVersions(int oldest, int newest) {
     public static final FormatVersions LINK = new FormatVersions(19, 19);
 
     /** A node's folder. Any change to what nodes store raises it, since an older release would take new files for damage. */
-    public static final FormatVersions FOLDER = new FormatVersions(4, 8);
+    public static final FormatVersions FOLDER = new FormatVersions(4, 9);
 
     /**
      * The formats that this release can write: its own, and that of the release to which its nodes can be rolled back. What a format
