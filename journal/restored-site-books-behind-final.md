@@ -5,9 +5,9 @@ about a minute old. The receipt books it into a window that has been final since
 
 **Cause.** The seals were lost with the records.
 
-**Since then** a site that knows its folders to be copies waits for a hub: see [wrong-answers-at-hubs.md](wrong-answers-at-hubs.md#a-restored-site-books-behind-a-final). The rest is about the other cases.
+**Since then** such a site [waits for the hubs](starts-on-old-disks.md). The rest is from before that.
 
 **Why it stays.** The site could seal up to the present before it takes a batch. But producers then send again what it has lost, and the old finals count those records already. They would be counted a second
 time, as late. The site cannot tell them from new ones, and that nothing counts twice is promised even after such a loss. No change was built.
 
-**Test.** `DataLossTest.aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow`, which is expected to fail.
+**Test.** `DataLossTest.aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow`.

@@ -83,7 +83,8 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
      * @param repeats the id of the failed attempt that it repeats, or 0
      */
     record Attempt(long id, long digest, long differsThrough, long repeats) {
-        public static final long RETRY_WITHIN_MILLIS = 600_000;
+        /** A sender may try all through an outage, in which the log hears nothing of that. */
+        public static final long RETRY_WITHIN_MILLIS = 24 * 3_600_000;
     }
 
     /**

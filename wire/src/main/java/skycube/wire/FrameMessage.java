@@ -142,7 +142,7 @@ public sealed interface FrameMessage extends Message {
     record RenewalOffer(FrameChainId chain) implements FrameMessage {}
 
     /**
-     * A hub sends this before it refuses a log that lacks what it has heard.
+     * A hub sends this at a chain's first frame, if the site's log lacks what a hub has heard, or once did.
      *
      * @param sealedBefore how far the lost history had sealed, so that answers up to there can be final. It is the greatest long
      *     if the hub cannot tell.

@@ -2,7 +2,6 @@ package skycube.wire;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
@@ -100,16 +99,6 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
             }
         }
         return false;
-    }
-
-    /** The newest epoch that began on folders which were known to be copies. */
-    public Optional<Epoch> newestOnCopiedFolders() {
-        for (Epoch epoch : epochs.reversed()) {
-            if (epoch.folders == Folders.COPIED) {
-                return Optional.of(epoch);
-            }
-        }
-        return Optional.empty();
     }
 
     public Epoch newest() {

@@ -145,9 +145,9 @@ final class SiteNode {
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
-            long checkedEpoch = uplink.confirmEpoch(log.hubCheckResults().checkedEpoch());
+            HubCheckResults checks = uplink.checksOfLog(log.hubCheckResults());
             log.note(new HubCheckResults(
-                    regionsKnownThrough, uplink.schemaConflict(), checkedEpoch, uplink.copyCheck()));
+                    regionsKnownThrough, uplink.schemaConflict(), checks.checkedEpoch(), checks.copyCheck()));
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
                 log.awaitChange(QUIET_PAUSE);

@@ -8,6 +8,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.wire.FleetSite;
 
 /** Stores how far the hub has heard each site's log, and how far the site had sealed it. */
 final class LogProgressStore {
@@ -19,6 +20,8 @@ final class LogProgressStore {
     private final Map<String, Long> seals = new HashMap<>();
     /** Those that were on disk at the start. An earlier release stored none. */
     private final Map<String, Long> storedSeals = new HashMap<>();
+    /** How far the histories had sealed whose loss was accepted. */
+    private final Map<String, Long> lostSeals = new HashMap<>();
 
     LogProgressStore(Store store) {
         store.scan(KNOWN_LOGS.prefix(), (_, value) -> {
@@ -31,6 +34,9 @@ final class LogProgressStore {
             logs.put(site, of(site).at(in.varint()));
             if (in.remaining() > 0) {
                 storedSeals.put(site, in.signed());
+            }
+            if (in.remaining() > 0) {
+                lostSeals.put(site, in.signed());
             }
         });
     }
@@ -49,6 +55,17 @@ final class LogProgressStore {
         return seals.getOrDefault(site, Long.MAX_VALUE);
     }
 
+    /** How far the hub has heard the site seal in any history whose loss was accepted, or 0. */
+    long lostSealOf(String site) {
+        return lostSeals.getOrDefault(site, 0L);
+    }
+
+    /** The history that was heard so far ended before the one of the loss began. Returns what must be written. */
+    List<Store.Change> onLoss(String site, FleetSite.DataLoss loss) {
+        lostSeals.merge(site, Math.min(newestSealOf(site), loss.log().newest().startMillis()), Math::max);
+        return know(site, CountedLogPrefix.after(loss));
+    }
+
     /** Returns what must be written. */
     List<Store.Change> onArrival(WindowStore.Arrival arrival) {
         seals.put(arrival.site(), arrival.progress().sealedBefore());
@@ -57,11 +74,13 @@ final class LogProgressStore {
                 of(arrival.site()).advancedTo(arrival.log(), arrival.progress().position()));
     }
 
-    List<Store.Change> know(String site, CountedLogPrefix log) {
+    private List<Store.Change> know(String site, CountedLogPrefix log) {
         boolean hasOnlyMoved = of(site).at(log.position()).equals(log);
         logs.put(site, log);
-        Store.Put position =
-                putOfSite(POSITIONS, site, out -> out.varint(log.position()).signed(newestSealOf(site)));
+        Store.Put position = putOfSite(
+                POSITIONS,
+                site,
+                out -> out.varint(log.position()).signed(newestSealOf(site)).signed(lostSealOf(site)));
         return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
     }
 

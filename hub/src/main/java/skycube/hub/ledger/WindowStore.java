@@ -118,7 +118,7 @@ public final class WindowStore {
         dropCoverageMarks(name);
         windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, name));
         recountQuota();
-        store.write(logs.know(name, CountedLogPrefix.after(site.losses().getLast())));
+        store.write(logs.onLoss(name, site.losses().getLast()));
         store.sync();
         return true;
     }
@@ -193,6 +193,11 @@ public final class WindowStore {
     /** How far the site had sealed by the last frame that is stored, or the greatest long if that is not known. */
     public long newestSealOf(String site) {
         return logs.newestSealOf(site);
+    }
+
+    /** How far the hub has heard the site seal in any history whose loss was accepted, or 0. */
+    public long lostSealOf(String site) {
+        return logs.lostSealOf(site);
     }
 
     public void markFull(WindowId id) {

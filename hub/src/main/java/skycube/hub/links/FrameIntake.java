@@ -13,7 +13,6 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Role;
-import skycube.wire.Message;
 import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.Session;
@@ -79,6 +78,9 @@ public final class FrameIntake {
                 .refusalOf(site)
                 .or(() -> receiver.refuse(
                         frame, sites.fleet().schema(), windowStore.knownLog(site), windowStore.excessOf(site), now));
+        if (frame.origin().isPresent()) {
+            tellLostSeal(site, receiver.fork().isPresent(), now);
+        }
         if (refusal.isPresent()) {
             return refusal;
         }
@@ -94,14 +96,12 @@ public final class FrameIntake {
         return Optional.empty();
     }
 
-    /** Tells a site whose log has gone back how far it had sealed. A hub that has heard less than the other leaves that to it. */
-    Optional<Message> newsOfLostSeals(String site) {
-        return sites.find(site)
-                .filter(receiver -> receiver.fork().isPresent())
-                .filter(receiver ->
-                        !windowStore.knownLog(site).history().epochs().isEmpty())
-                .filter(receiver -> receiver.peerLog().heard().isPrefixOf(windowStore.knownLog(site)))
-                .map(_ -> new FrameMessage.LogWentBack(windowStore.newestSealOf(site)));
+    /** Tells a site whose log has gone back, now or ever, how far this hub had heard it seal. */
+    private void tellLostSeal(String site, boolean isForked, Now now) {
+        long lostSeal = Math.max(windowStore.lostSealOf(site), isForked ? windowStore.newestSealOf(site) : 0);
+        if (lostSeal > 0) {
+            connections.sendTo(site, new FrameMessage.LogWentBack(lostSeal), now);
+        }
     }
 
     /** Applies some of the frames that have come, a batch from each site in turn. */

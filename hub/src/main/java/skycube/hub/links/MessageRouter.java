@@ -192,10 +192,7 @@ final class MessageRouter {
         from.onFrame(now);
         Session session = from.session();
         intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
-                .ifPresent(reason -> {
-                    intake.newsOfLostSeals(from.site()).ifPresent(news -> session.send(news, now));
-                    session.send(new SessionMessage.Refused(reason), now);
-                });
+                .ifPresent(reason -> session.send(new SessionMessage.Refused(reason), now));
     }
 
     private void onPeerMessage(Message message, long arrivedAt, AnswerMessageListener listener, Now now) {

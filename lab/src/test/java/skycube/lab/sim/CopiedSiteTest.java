@@ -6,6 +6,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ import skycube.cube.Schema;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.site.SiteLog;
+import skycube.testing.KnownBug;
 
 /** A site stops at second 45, with the window from second 30 final, and starts again at second 60. */
 @Execution(CONCURRENT)
@@ -37,10 +40,7 @@ class CopiedSiteTest {
     void aRestoredSiteNeverTakesARecordOfAFinalWindowButTakesThoseOfTheTimeSince() {
         startOn(backup.onKnownCopies());
 
-        for (int step = 0; step < 300; step++) {
-            assertThat(saves(32)).isFalse();
-            hubs.world().timeline().runFor(100);
-        }
+        assertNeverSaves(32);
         assertThat(saves(46)).isTrue();
     }
 
@@ -58,7 +58,7 @@ class CopiedSiteTest {
     }
 
     @Test
-    void aMovedSiteThatIsCutOffTakesNewRecordsAtOnceAndOldOnesOnceAHubHasCheckedIt() {
+    void aMovedSiteThatIsCutOffTakesNewRecordsAtOnceAndOldOnesOnceBothHubsHaveCheckedIt() {
         hubs.separate("s1", "east", "west");
         startOn(site.log().copy().onKnownCopies());
         hubs.run(10);
@@ -70,8 +70,93 @@ class CopiedSiteTest {
         hubs.machine(WEST).kill();
         hubs.join("s1", "east");
         hubs.run(20);
+        assertThat(saves(32)).isFalse();
 
+        hubs.machine(WEST).start();
+        hubs.run(30);
         assertThat(saves(32)).isTrue();
+    }
+
+    @Test
+    void aBacklogThatIsPutOffIsNotLateHoweverLongTheCheckTakes() {
+        hubs.separate("s1", "east", "west");
+        startOn(site.log().copy().onKnownCopies());
+        hubs.run(10);
+        assertThat(saves(50)).isFalse();
+        hubs.run(120);
+
+        hubs.join("s1", "east", "west");
+        hubs.run(20);
+
+        assertThat(save(50).orElseThrow().late()).isZero();
+    }
+
+    @Test
+    void aHubThatWasAwayWhileTheLostHistoryWasWrittenCannotPassACopyAlone() {
+        startOn(backUpAndMakeAFinalThatOnlyTheAbsentHubHas().onKnownCopies());
+        assertNeverSaves(112);
+
+        hubs.machine(EAST).start();
+        assertNeverSaves(112);
+        assertThat(site.log().isPuttingOffRecords()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "a snapshot looks like a power cut, after which one hub must be enough", failsWith = "a receipt")
+    void norASnapshot() {
+        startOn(backUpAndMakeAFinalThatOnlyTheAbsentHubHas().onCopiedFolders());
+
+        assertNeverSaves(112);
+    }
+
+    private SimulatedLog backUpAndMakeAFinalThatOnlyTheAbsentHubHas() {
+        startOn(site.log());
+        hubs.run(40);
+        hubs.machine(WEST).kill();
+        hubs.run(2);
+        SimulatedLog later = site.log().copy();
+        hubs.runUntil(130);
+        assertThat(hubs.answer(EAST, "all", 110).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).start();
+        return later;
+    }
+
+    @Test
+    void aSiteThatHearsOnlyTheHubThatWasAwayDoesNotTakeItsAcceptedLossForAPass() {
+        hubs.machine(WEST).kill();
+        startOn(site.log());
+        hubs.runUntil(110);
+        assertThat(hubs.answer(EAST, "all", 90).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.machine(WEST).start();
+        hubs.run(30);
+        hubs.separate("s1", "east");
+
+        startOn(backup.onKnownCopies());
+        hubs.run(10);
+        acceptLoss(WEST);
+
+        assertNeverSaves(92);
+        assertThat(site.log().isPuttingOffRecords()).isFalse();
+    }
+
+    @Test
+    void aSecondRestoreIsToldOfTheSealsThatTheFirstOneLost() {
+        SimulatedLog again = backup.copy();
+        startOn(backup.onKnownCopies());
+        hubs.run(8);
+        acceptLoss(EAST);
+        hubs.run(10);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+
+        startOn(again.onKnownCopies());
+
+        assertNeverSaves(32);
+        assertThat(saves(46)).isTrue();
     }
 
     @Test
@@ -89,8 +174,29 @@ class CopiedSiteTest {
     }
 
     @Test
-    void aSiteThatHasOnlyRebootedWaitsForNoHub() {
+    void aSnapshotOfTheDisksIsCheckedLikeACopy() {
         hubs.separate("s1", "east", "west");
+        startOn(backup.onCopiedFolders());
+        assertNeverSaves(32);
+        assertThat(saves(89)).isTrue();
+
+        hubs.join("s1", "east", "west");
+        assertNeverSaves(32);
+        assertThat(saves(46)).isTrue();
+    }
+
+    @Test
+    void soIsALogWhoseLossAnOperatorHasAcceptedAtTheSite() {
+        backup.acceptDataLoss();
+        startOn(backup);
+
+        assertNeverSaves(32);
+        assertThat(saves(46)).isTrue();
+    }
+
+    @Test
+    void afterAPowerCutOneHubIsEnough() {
+        hubs.machine(EAST).kill();
         startOn(site.log().copy().onCopiedFolders());
         hubs.run(10);
 
@@ -98,19 +204,40 @@ class CopiedSiteTest {
     }
 
     @Test
-    void norDoesOneWhoseOperatorHasAcceptedALoss() {
+    void aSiteWhoseProcessesHaveOnlyRestartedWaitsForNoHub() {
         hubs.separate("s1", "east", "west");
-        backup.acceptDataLoss();
-        startOn(backup.onKnownCopies());
+        startOn(site.log());
         hubs.run(10);
 
         assertThat(saves(32)).isTrue();
     }
 
+    private void acceptLoss(int hub) {
+        hubs.call(hub, (it, now) -> it.acceptLoss("s1", now));
+        assertThat(hubs.machine(hub)
+                        .fleet()
+                        .orElseThrow()
+                        .site("s1")
+                        .orElseThrow()
+                        .losses())
+                .hasSize(1);
+    }
+
+    private void assertNeverSaves(int second) {
+        for (int step = 0; step < 300; step++) {
+            assertThat(saves(second)).as("a receipt").isFalse();
+            hubs.world().timeline().runFor(100);
+        }
+    }
+
     private boolean saves(int second) {
+        return save(second).isPresent();
+    }
+
+    private Optional<SiteLog.Receipt> save(int second) {
         var builder = new BatchBuilder(Schema.CDN);
         builder.add(at(second), "late.example", "/", 200, 1, 1);
-        return site.save(null, builder.build()).isPresent();
+        return site.save(null, builder.build());
     }
 
     private void startOn(SimulatedLog log) {

@@ -26,8 +26,6 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
-import skycube.site.SiteLog;
-import skycube.testing.KnownBug;
 import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage;
 
@@ -127,7 +125,6 @@ class DataLossTest {
     }
 
     @Test
-    @KnownBug(value = "a restored site does not know how far it had sealed", failsWith = "the booked time")
     void aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow() {
         SimulatedLog copy = site().log().copy();
         runUntil(45);
@@ -138,12 +135,15 @@ class DataLossTest {
         var builder = new BatchBuilder(Schema.CDN);
         builder.add(TwoHubs.at(32), "late.example", "/", 200, 1, 1);
         Batch batch = builder.build();
-        var receipts = new ArrayList<SiteLog.Receipt>();
-        hubs.runWhile(() -> !receipts.addAll(site().save(null, batch).stream().toList()));
+        for (int step = 0; step < 600; step++) {
+            site().save(null, batch)
+                    .ifPresent(receipt -> assertThat(Math.max(TwoHubs.at(32), receipt.sealedBefore()))
+                            .as("the booked time")
+                            .isGreaterThanOrEqualTo(TwoHubs.at(35)));
+            hubs.world().timeline().runFor(100);
+        }
 
-        assertThat(Math.max(TwoHubs.at(32), receipts.getFirst().sealedBefore()))
-                .as("the booked time")
-                .isGreaterThanOrEqualTo(TwoHubs.at(35));
+        save(at(44));
     }
 
     @Test

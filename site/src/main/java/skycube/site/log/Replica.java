@@ -82,6 +82,7 @@ final class Replica {
 
     private final Semaphore changes = new Semaphore(0);
     private volatile int producerCount;
+    private volatile boolean isPuttingOffRecords;
     private volatile Supplier<SealDigest> newestMark = () -> SealDigest.NONE;
     private volatile LeaseSummary leaseSummary = LeaseSummary.NONE;
 
@@ -110,6 +111,11 @@ final class Replica {
     /** Unlike the summary, it has a seal before the listener hears of it. */
     SealDigest newestMark() {
         return newestMark.get();
+    }
+
+    /** See {@link LogState#isPuttingOffRecords}. */
+    boolean isPuttingOffRecords() {
+        return isPuttingOffRecords;
     }
 
     int producerCount() {
@@ -203,6 +209,7 @@ final class Replica {
 
     private void publish(EntryId applied, LogState from, int bytes) {
         producerCount = from.producerCount();
+        isPuttingOffRecords = from.isPuttingOffRecords();
         leaseSummary = from.leaseSummary();
         Summary before = summary;
         summary = new Summary(

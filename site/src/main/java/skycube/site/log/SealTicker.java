@@ -86,7 +86,9 @@ final class SealTicker {
 
     /** To the seals, a full disk is a failed node, and a site that refuses records or commits them too slowly has no quorum. */
     private int savingPeers(boolean areCommitsStuck) {
-        return areCommitsStuck || diskHealth.fullDisks().refusal().isPresent()
+        return areCommitsStuck
+                        || parts.replica.isPuttingOffRecords()
+                        || diskHealth.fullDisks().refusal().isPresent()
                 ? 0
                 : (int) parts.peers
                         .statuses()

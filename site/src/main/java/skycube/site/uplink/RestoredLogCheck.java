@@ -1,63 +1,97 @@
 package skycube.site.uplink;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
+import skycube.wire.LogHistory.Epoch;
 
 /**
- * Finds out from the hubs whether the log's newest start on copied folders lost anything. A hub follows a chain only if the log
- * has all that it has counted. The uplink's thread reports events, and any thread may read the findings.
+ * Finds out from the hubs whether the log lost any seals when it started on disks that may be old. A hub follows a chain only if the
+ * log has all that it has counted, or if the loss was accepted. One that knows of a loss, accepted or not, says how far it had heard
+ * the lost history seal. The uplink's thread reports events, and any thread may read the findings.
  */
 final class RestoredLogCheck {
+    private final Map<String, Long> lostSealsByHub = new HashMap<>();
     private LogHistory history = LogHistory.EMPTY;
     private long newestEpochOnCopies;
-    private volatile long storedEpoch;
-    private volatile long checkedEpoch;
-    private volatile RestoredLogVerdict verdict = RestoredLogVerdict.NONE;
+    private long newestDoubtfulStartMillis;
+    private volatile @Nullable HubCheckResults stored;
+    private volatile HubCheckResults found = HubCheckResults.NONE;
 
     /** Forgets the findings, since the log has that history from now on. */
     void reset(LogHistory written) {
         history = written;
-        newestEpochOnCopies = history.epochs().stream()
-                .filter(LogHistory.Epoch::beganOnCopies)
-                .mapToLong(LogHistory.Epoch::id)
-                .reduce(0, (_, later) -> later);
-        checkedEpoch = 0;
-        verdict = RestoredLogVerdict.NONE;
+        newestEpochOnCopies = newest(Epoch::beganOnCopies).map(Epoch::id).orElse(0L);
+        newestDoubtfulStartMillis =
+                newest(Epoch::mayFollowLoss).map(Epoch::startMillis).orElse(0L);
+        lostSealsByHub.clear();
+        found = HubCheckResults.NONE;
     }
 
-    /** One hub is enough for a verdict. The epoch is checked once all hubs of the fleet follow, also those that the topology lacks. */
-    void onFollowedBy(List<String> hubs, Catalog catalog) {
-        if (newestEpochOnCopies == 0 || hubs.isEmpty()) {
+    void onLogWentBack(String hub, long lostSeal) {
+        lostSealsByHub.merge(hub, lostSeal, Math::max);
+    }
+
+    /** Only the fleet says which hubs there are, since the topology may lack one. */
+    void onFollowedBy(List<String> followers, Catalog catalog) {
+        if (newestDoubtfulStartMillis == 0
+                || !(stored instanceof HubCheckResults inLog)
+                || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
             return;
         }
-        if (checkedEpoch != newestEpochOnCopies
-                && catalog.fleet()
-                        .filter(fleet -> hubs.containsAll(fleet.hubNames()))
-                        .isPresent()) {
-            checkedEpoch = newestEpochOnCopies;
-        }
-        if (verdict.epoch() == 0) {
-            verdict = RestoredLogVerdict.passed(history);
-        }
+        verdict(inLog.uncheckedStarts(history, catalog), inLog.copyCheck(), followers, fleet.hubNames())
+                .ifPresent(verdict -> {
+                    long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestEpochOnCopies : 0;
+                    found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
+                });
     }
 
-    void onLogWentBack(long lostSeal) {
-        verdict = verdict.with(RestoredLogVerdict.failed(history, lostSeal));
-    }
-
-    /** See {@link Uplink#confirmEpoch}. */
-    long confirmEpoch(long stored) {
-        storedEpoch = stored;
-        return checkedEpoch;
+    /** See {@link Uplink#checksOfLog}. */
+    HubCheckResults findings(HubCheckResults inLog) {
+        stored = inLog;
+        return found;
     }
 
     long storedEpoch() {
-        return storedEpoch;
+        return stored instanceof HubCheckResults inLog ? inLog.checkedEpoch() : 0;
     }
 
-    RestoredLogVerdict verdict() {
-        return verdict;
+    /** It is empty while a hub's word is awaited. */
+    private Optional<RestoredLogVerdict> verdict(
+            List<Epoch> unchecked, RestoredLogVerdict earlier, List<String> followers, Collection<String> hubs) {
+        // The lost history cannot have sealed any time after the start that lost it.
+        long lostSeal = Math.min(lostSealsByHub.values().stream().reduce(0L, Math::max), newestDoubtfulStartMillis);
+        boolean wentBack = lostSeal > earlier.rejectsBefore();
+        if (unchecked.isEmpty()) {
+            return Optional.of(new RestoredLogVerdict(0, lostSeal));
+        }
+        List<String> withoutSeal =
+                hubs.stream().filter(hub -> !lostSealsByHub.containsKey(hub)).toList();
+        // A site that has only lost power must go on while one hub is down.
+        boolean isChecked = !wentBack && unchecked.stream().allMatch(RestoredLogCheck::isReboot)
+                ? !followers.isEmpty()
+                : followers.containsAll(withoutSeal);
+        // A hub that follows through the other one cannot say how far it had heard.
+        long rejectsBefore = wentBack && !withoutSeal.isEmpty() ? newestDoubtfulStartMillis : lostSeal;
+        return isChecked
+                ? Optional.of(new RestoredLogVerdict(unchecked.getLast().id(), rejectsBefore))
+                : Optional.empty();
+    }
+
+    private static boolean isReboot(Epoch start) {
+        return start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted();
+    }
+
+    private Optional<Epoch> newest(Predicate<Epoch> kind) {
+        return history.epochs().reversed().stream().filter(kind).findFirst();
     }
 }

@@ -19,7 +19,7 @@ import skycube.cube.ViewDemand;
 import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
-import skycube.site.log.state.RestoredLogVerdict;
+import skycube.site.log.state.HubCheckResults;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
@@ -30,7 +30,6 @@ import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
-import skycube.wire.FrameMessage.Origin;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 import skycube.wire.LogThrottle;
@@ -278,16 +277,11 @@ public final class Uplink implements Endpoint {
     }
 
     /**
-     * Takes the {@link Origin#checkedEpoch} that the site's log has, and returns the one that it should store, or 0. Any thread
-     * may ask.
+     * Takes the hubs' checks that the site's log has stored. Returns those that it should add, of its starts on disks that may be old. Any
+     * thread may ask.
      */
-    public long confirmEpoch(long stored) {
-        return restoredLog.confirmEpoch(stored);
-    }
-
-    /** What the hubs have told this leader of its log's newest start on copied folders. Any thread may ask. */
-    public RestoredLogVerdict copyCheck() {
-        return restoredLog.verdict();
+    public HubCheckResults checksOfLog(HubCheckResults stored) {
+        return restoredLog.findings(stored);
     }
 
     /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */
@@ -319,7 +313,7 @@ public final class Uplink implements Endpoint {
             }
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
             case FleetMessage.ToVoter(var request) -> control.onRequest(request, hubConnection::sendVote, now);
-            case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(lostSeal);
+            case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(hubConnection.hub(), lostSeal);
             case SessionMessage.Refused(String reason) -> hubConnection.onRefused(reason, now);
             case Relayed(String site, FleetMessage.ToVoter(var request)) ->
                 control.onRequest(

@@ -21,6 +21,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Submission;
@@ -103,6 +104,18 @@ class ResentBatchTest {
         assertThat(state.leases().getFirst().sentThrough()).isEqualTo(NOW - 20_000);
         sendWithLease(2, GOOD, NOW);
         assertThat(state.leases().getFirst().sentThrough()).isEqualTo(NOW);
+    }
+
+    @Test
+    void aNameThatTheSiteHasForgottenTakesALeaseWithItsFirstNumber() throws IOException {
+        sendWithLease(7, GOOD, NOW);
+        state.apply(new Command.ChangeLease(new LeaseRequest.GiveBack("edge", 8)));
+        clock += 9 * DAY;
+        state.apply(new Command.Seal(clock, 0));
+
+        sendWithLease(1, at(clock), clock);
+
+        assertThat(state.leases()).hasSize(1);
     }
 
     private void sendWithLease(long number, String body, long sentThrough) throws IOException {

@@ -34,6 +34,9 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.OutcomeCodec;
+import skycube.wire.ClusterLayout;
+import skycube.wire.Fleet;
+import skycube.wire.SignedEntry;
 
 /** Three nodes over one log take the same body again and again from producers without a name. */
 class UnnamedRetryTest {
@@ -78,13 +81,35 @@ class UnnamedRetryTest {
     }
 
     @Test
-    void anEqualBodyFromElsewhereOrAfterTenMinutesIsNoRetry() {
+    void anEqualBodyFromElsewhereOrAfterADayIsNoRetry() {
         send("a", "edge", false);
         send("a", "other edge", true);
-        clock += 600_001;
+        clock += 86_400_001;
         send("a", "edge", true);
 
         assertThat(savedBatches()).isEqualTo(3);
+    }
+
+    @Test
+    void aRetryCountsOnceAfterAnOutageOfHours() {
+        Outcome first = send("a", "edge", false);
+        clock += 3 * 3_600_000;
+        log.apply(new Command.Seal(clock, 0));
+        send("a", "other edge", false);
+
+        assertThat(send("a", "edge", true)).isEqualTo(first);
+    }
+
+    @Test
+    void untilFormat9IsConfirmedTheLogForgetsAsSoonAsTheLastReleaseDoes() {
+        Fleet fleet = Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1)
+                .withFormat(8);
+        log.apply(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
+        send("a", "edge", false);
+        clock += 600_001;
+        send("a", "edge", true);
+
+        assertThat(savedBatches()).isEqualTo(2);
     }
 
     @Test

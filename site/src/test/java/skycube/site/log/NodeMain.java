@@ -98,7 +98,10 @@ final class NodeMain implements SiteLog.Listener {
 
     /** These sites have no hubs, so this stands in for one that finds no fault with a log on copied folders. */
     private void passCopyCheck() {
-        log.note(new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.passed(log.history())));
+        log.hubCheckResults()
+                .uncheckedStarts(log.history(), log.catalog())
+                .forEach(start ->
+                        log.note(new HubCheckResults(0, Optional.empty(), 0, new RestoredLogVerdict(start.id(), 0))));
     }
 
     public static void main(String[] arguments) throws Throwable {

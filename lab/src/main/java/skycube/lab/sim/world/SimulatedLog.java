@@ -49,6 +49,10 @@ public final class SimulatedLog {
         return this;
     }
 
+    public boolean isPuttingOffRecords() {
+        return state.isPuttingOffRecords();
+    }
+
     public long position() {
         return state.position();
     }

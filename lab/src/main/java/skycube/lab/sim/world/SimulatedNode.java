@@ -24,9 +24,9 @@ import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.SiteSchema;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteClock;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -223,12 +223,8 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         return records.horizon();
     }
 
-    long confirmEpoch() {
-        return requireNonNull(uplink).confirmEpoch(state.hubCheckResults().checkedEpoch());
-    }
-
-    RestoredLogVerdict copyCheck() {
-        return requireNonNull(uplink).copyCheck();
+    HubCheckResults checksOfLog() {
+        return requireNonNull(uplink).checksOfLog(state.hubCheckResults());
     }
 
     long neededFrom() {

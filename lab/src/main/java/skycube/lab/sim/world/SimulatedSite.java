@@ -12,7 +12,6 @@ import skycube.site.Retention;
 import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
@@ -181,9 +180,10 @@ public final class SimulatedSite {
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
-        long before = reign.policy().poll(log.state().sealedBefore(), inTouch.size() - 1, leader.siteTime());
+        int savingPeers = log.state().isPuttingOffRecords() ? 0 : inTouch.size() - 1;
+        long before = reign.policy().poll(log.state().sealedBefore(), savingPeers, leader.siteTime());
         LeaseSummary leases = log.state().leaseSummary();
-        if (leases.needsNote(world.timeline().now() - notedAt)) {
+        if (savingPeers > 0 && leases.needsNote(world.timeline().now() - notedAt)) {
             notedAt = world.timeline().now();
             commit(new Command.NoteServing(leader.siteTime().wall()));
         }
@@ -196,7 +196,7 @@ public final class SimulatedSite {
     }
 
     private void noteChecksOfLog(SimulatedNode leader) {
-        var hubChecks = new HubCheckResults(0, Optional.empty(), leader.confirmEpoch(), leader.copyCheck());
+        var hubChecks = leader.checksOfLog();
         if (!log.state().hubCheckResults().with(hubChecks).equals(log.state().hubCheckResults())) {
             commit(new Command.NoteFleetNews(hubChecks));
         }

@@ -1,10 +1,15 @@
 package skycube.site.log.state;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.wire.AddedFieldStartTimes;
+import skycube.wire.Catalog;
+import skycube.wire.LogHistory;
+import skycube.wire.LogHistory.Epoch;
 
 /**
  * What the site's leaders have learnt from the hubs that the fleet itself does not say. It is kept in the log, so that every
@@ -33,6 +38,27 @@ public record HubCheckResults(
             long checkedEpoch,
             RestoredLogVerdict copyCheck) {
         this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, AddedFieldStartTimes.NONE);
+    }
+
+    /**
+     * The epochs at whose start the log may have gone back, and that the hubs have yet to check, the oldest first. Before format 9 the
+     * log waits only after a start on known copies. So does one that has never heard a hub, since a new site must save while cut off.
+     */
+    public List<Epoch> uncheckedStarts(LogHistory history, Catalog catalog) {
+        Stream<Epoch> newestFirst =
+                history.epochs().reversed().stream().takeWhile(epoch -> epoch.id() != copyCheck.epoch());
+        if (catalog.fleet().filter(fleet -> fleet.format() >= 9).isPresent()) {
+            return newestFirst
+                    .takeWhile(epoch -> epoch.id() != checkedEpoch)
+                    .filter(Epoch::mayFollowLoss)
+                    .toList()
+                    .reversed();
+        }
+        return newestFirst
+                .takeWhile(epoch -> !epoch.lossAccepted())
+                .filter(epoch -> epoch.folders() == LogHistory.Folders.COPIED)
+                .limit(1)
+                .toList();
     }
 
     /** Notes that time for each added field that has none yet. */

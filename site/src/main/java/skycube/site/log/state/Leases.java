@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
@@ -28,8 +29,19 @@ final class Leases {
     /** A producer renews every few seconds, and may spend 10 s on a node that has failed. */
     static final long SILENT_AFTER_MILLIS = 15_000;
 
-    /** How far a producer had got when its lease ended. A request that has got no further is outdated. */
+    /** A request that has sent so much beyond the end of a lease is no delayed one, but comes from a new user of the name. */
+    private static final long NAME_REUSED_AFTER_MILLIS = 24 * 3_600_000;
+
+    /**
+     * How far a producer had got when its lease ended. A request that has got no further is outdated.
+     *
+     * @param sentThrough if the lease was given back, the greatest long less the time of that, so that no request gets beyond it
+     */
     private record Ending(long sequence, long sentThrough) {
+        long millis() {
+            return Math.min(sentThrough, Long.MAX_VALUE - sentThrough);
+        }
+
         boolean isPassedBy(LeaseRequest.Renew request) {
             return request.sequence() > sequence || (request.sequence() == sequence && credited(request) > sentThrough);
         }
@@ -48,6 +60,12 @@ final class Leases {
 
     private final ProducerWaitTimer wait = new ProducerWaitTimer();
     private SilentProducers silence = SilentProducers.NONE;
+
+    private final BooleanSupplier allowsReusedNames;
+
+    Leases(BooleanSupplier allowsReusedNames) {
+        this.allowsReusedNames = allowsReusedNames;
+    }
 
     int count() {
         return held.size();
@@ -91,7 +109,10 @@ final class Leases {
             case LeaseRequest.Renew renewal -> renew(renewal, sealStandsAt);
             case LeaseRequest.GiveBack(String producer, long sequence) -> {
                 if (sequence >= newestSequence(producer)) {
-                    end(producer, new Ending(sequence, Long.MAX_VALUE));
+                    end(
+                            producer,
+                            new Ending(
+                                    sequence, Long.MAX_VALUE - (allowsReusedNames.getAsBoolean() ? sealStandsAt : 0)));
                 }
             }
             case LeaseRequest.End(String producer) ->
@@ -151,7 +172,9 @@ final class Leases {
         Lease old = held.get(producer);
         boolean isOutdated = old != null
                 ? request.sequence() < old.sequence()
-                : endings.get(producer) instanceof Ending ending && !ending.isPassedBy(request);
+                : endings.get(producer) instanceof Ending ending
+                        && !ending.isPassedBy(request)
+                        && !reusesName(request, ending);
         if (!isOutdated) {
             long sentThrough = Math.max(credited(request), old == null ? 0 : old.sentThrough());
             long holdsFrom = Math.max(sentThrough, old == null ? sealStandsAt : old.holdsFrom());
@@ -166,6 +189,10 @@ final class Leases {
         return of(producer)
                 .map(Lease::sequence)
                 .orElseGet(() -> endings.get(producer) instanceof Ending ending ? ending.sequence : 0L);
+    }
+
+    private boolean reusesName(LeaseRequest.Renew request, Ending ending) {
+        return allowsReusedNames.getAsBoolean() && credited(request) - ending.millis() > NAME_REUSED_AFTER_MILLIS;
     }
 
     private void end(String producer, Ending ending) {

@@ -12,6 +12,7 @@ import skycube.site.Lease;
 import skycube.site.LeaseRequest;
 import skycube.site.RetentionHorizon;
 import skycube.site.SiteLog;
+import skycube.site.SiteLog.Attempt;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.LeaseReceipt;
 import skycube.site.SiteLog.Outcome;
@@ -42,8 +43,9 @@ public final class LogState {
     private static final int FIRST_VERSION_WITH_FLEET_NEWS = 8;
     private static final int FIRST_VERSION_WITH_VOTES = 10;
     private static final int FIRST_VERSION_WITH_LEASES = 10;
+    private static final long RETRY_WITHIN_MILLIS_IN_FORMAT_8 = 600_000;
 
-    /** The time in which the nodes that take batches have applied what their leader proposed. */
+    /** A field is said to be kept from this much later, since a producer's clock may be a little ahead of the site's. */
     private static final long SPREAD_MILLIS = 2_000;
 
     private static final Refusal BEGINNING = new Refusal(Trouble.UNAVAILABLE, "the site's log is only just beginning");
@@ -57,8 +59,9 @@ public final class LogState {
     private final ClientFingerprintTable fingerprints = new ClientFingerprintTable();
     private final LogDigests digests = new LogDigests();
     private VoterState votes = new VoterState();
-    private final Leases leases = new Leases();
-    private final RecentBodyDigests bodies = new RecentBodyDigests();
+    private final Leases leases = new Leases(this::isFormat9);
+    private final RecentBodyDigests bodies =
+            new RecentBodyDigests(() -> isFormat9() ? Attempt.RETRY_WITHIN_MILLIS : RETRY_WITHIN_MILLIS_IN_FORMAT_8);
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private HubCheckResults hubCheckResults = HubCheckResults.NONE;
@@ -68,6 +71,7 @@ public final class LogState {
     private SettingHistory settingHistory = SettingHistory.EMPTY;
     private long position;
     private long sealedBefore;
+    private boolean isPuttingOffRecords;
 
     public LogState(RecordWriter recordWriter) {
         this.recordWriter = recordWriter;
@@ -97,7 +101,7 @@ public final class LogState {
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
             case Command.Remember(List<SignedEntry> entries, long clockMillis) -> remember(entries, clockMillis);
             case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
-            case Command.NoteFleetNews(HubCheckResults hubChecks) -> hubCheckResults = hubCheckResults.with(hubChecks);
+            case Command.NoteFleetNews(HubCheckResults hubChecks) -> note(hubChecks);
             case Command.Vote(var request) -> vote(request);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
@@ -134,6 +138,14 @@ public final class LogState {
     /** Zero before the first seal. */
     public long sealedBefore() {
         return sealedBefore;
+    }
+
+    /**
+     * Whether a batch has been refused that must wait for the hubs' check of the log. The leader seals nothing then, or the batch would be
+     * late. A checkpoint leaves this out: a new leader holds its seals for longer than the producer takes to try again.
+     */
+    public boolean isPuttingOffRecords() {
+        return isPuttingOffRecords;
     }
 
     public int producerCount() {
@@ -229,6 +241,11 @@ public final class LogState {
         return state;
     }
 
+    /** Nodes of two releases must apply an entry alike, so a rule changes only with the fleet's format. A new log has the newest. */
+    private boolean isFormat9() {
+        return catalog.fleet().map(fleet -> fleet.format() >= 9).orElse(true);
+    }
+
     private void remember(List<SignedEntry> entries, long clockMillis) {
         catalog = catalog.with(entries);
         catalog.fleet()
@@ -283,12 +300,25 @@ public final class LogState {
     private Outcome saveAndRenew(Submission submission, byte[] encoded) {
         Outcome outcome = refusalOf(submission.renewal())
                 .or(() -> recall(submission))
-                .or(() -> hubCheckResults.copyCheck().refusalOf(submission.batch(), history))
+                .or(() -> refusalOfOldRecords(submission.batch()))
                 .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
         if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
             leases.apply(renewal, sealedBefore + settings.latenessMillis());
         }
         return outcome;
+    }
+
+    private Optional<Refusal> refusalOfOldRecords(Batch batch) {
+        List<LogHistory.Epoch> unchecked = hubCheckResults.uncheckedStarts(history, catalog);
+        Optional<Refusal> refusal = hubCheckResults.copyCheck().refusalOf(batch, unchecked);
+        isPuttingOffRecords |= refusal.isPresent() && !unchecked.isEmpty();
+        return refusal;
+    }
+
+    private void note(HubCheckResults hubChecks) {
+        hubCheckResults = hubCheckResults.with(hubChecks);
+        isPuttingOffRecords &=
+                !hubCheckResults.uncheckedStarts(history, catalog).isEmpty();
     }
 
     private Optional<Outcome> recall(Submission submission) {
@@ -329,7 +359,7 @@ public final class LogState {
                     "the site remembers " + ProducerDeduplicationTable.MAX_NAMES
                             + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
         }
-        if (submission.attempt() instanceof SiteLog.Attempt attempt) {
+        if (submission.attempt() instanceof Attempt attempt) {
             bodies.record(attempt, receipt, submission.context().clockMillis());
         }
         var booked = new PositionedBatch(++position, sealedBefore, batch);

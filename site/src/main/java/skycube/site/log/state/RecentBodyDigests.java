@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.site.SiteLog.Attempt;
@@ -13,7 +14,7 @@ import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Submission;
 
 /**
- * The bodies that producers without a name have had saved in the last ten minutes. The log cannot know whether an equal
+ * The bodies that producers without a name have had saved lately. The log cannot know whether an equal
  * body is a retry, so it saves none until the node that took it has found that out.
  *
  * <pre>
@@ -48,6 +49,12 @@ final class RecentBodyDigests {
 
     /** The longest unchanged first. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> byDigest = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final LongSupplier memoryMillis;
+
+    RecentBodyDigests(LongSupplier memoryMillis) {
+        this.memoryMillis = memoryMillis;
+    }
 
     /**
      * The answer to a body that is not to be saved now: the receipt of the copy that it repeats, or the copies that its node
@@ -122,7 +129,7 @@ final class RecentBodyDigests {
         }
         var in = new ByteReader(bytes);
         return in.list(() -> Copy.read(in)).stream()
-                .filter(copy -> clockMillis - copy.atMillis <= Attempt.RETRY_WITHIN_MILLIS)
+                .filter(copy -> clockMillis - copy.atMillis <= memoryMillis.getAsLong())
                 .toList();
     }
 }

@@ -1,0 +1,43 @@
+# One check for every start on disks that may be old
+
+## The bugs
+
+| how it showed | found by | cause |
+| --- | --- | --- |
+| After a second restore, 50 records were booked into a window that was final | an independent test of the operator's procedures | A hub overwrote the lost seal with the restored log's lower one |
+| The same, if the site reached only the hub that had heard less | the same | That hub said nothing, and after `accept-loss` the site took being followed for a pass |
+| The same after a disk snapshot or `accept-data-loss`, or if the one hub in reach had been away | [the simulator](restored-site-books-behind-final.md) | Only starts on known copies were checked, and by any one hub |
+| A moved site made 63 of 71 records late | an independent test of intake | It went on sealing while it refused them |
+
+## The rule
+
+After any start at which the log may have gone back, the site puts off older records until the hubs have checked it.
+
+- A hub stores how far a lost history had sealed, and says so at the first frame of every chain, before and after the loss is accepted.
+- The site needs each hub's word: it either follows or names a seal. If one names a seal and the other only follows, the site takes its
+  own start for the lost seal, since the other may be heard only through the first.
+- From the first refusal until the check, the site counts as not serving. No timer ends that.
+
+## What was weighed
+
+| question | choice |
+| --- | --- |
+| Wait after a mere reboot? | Yes. A snapshot looks the same. [It was rejected before](wrong-answers-at-hubs.md#a-restored-site-books-behind-a-final) only for availability |
+| For both hubs then too? | No, for one. A power cut while one hub is down would otherwise stop the site's shippers until that hub is back, with every disk sound |
+| Hold the seal for the whole wait? | Only once a batch is refused. A site with no backlog goes on completing its windows |
+| Let the hub that heard less send the greatest long? | No. One hub nearly always lags a little, so every restore would reject the honest backlog of its downtime |
+| Read the accepted loss from the fleet? | No. A hub's acknowledgement can come before that fleet is in the site's log |
+
+## Cost
+
+A site that loses power while it reaches no hub holds up each producer with an old batch first in line, until a hub is back. A site that is
+moved, or goes on by `accept-data-loss`, does so until it has reached both. After `accept-data-loss`, lines from before the last seal are
+rejected, not booked late. The new waits begin once folder format 9 is confirmed.
+
+## What remains
+
+Snapshots that include memory leave no start to check. And disk snapshots pass if the one hub in reach was away while the lost history was
+written. Both take two or three old disks at once. To close the first, every old record would need a hub's word, and a site that is merely
+cut off must save.
+
+**Tests.** `CopiedSiteTest`, and `DataLossTest.aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow`, which was expected to fail.
