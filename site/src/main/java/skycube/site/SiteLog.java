@@ -203,7 +203,12 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
         /** After this and the next two, the batch is surely not saved, since no answer would count it. */
         WRITTEN_OFF,
         RETIRED,
-        NOT_YET_IN_SERVICE
+        NOT_YET_IN_SERVICE;
+
+        /** Whether it is a failure of the site, after which the same batch is to be saved as if nothing had happened. */
+        public boolean isPassing() {
+            return this == OVERLOADED || this == UNAVAILABLE || this == DISK_FULL;
+        }
     }
 
     enum Role {
@@ -224,6 +229,9 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
 
     /** A batch that is still being read or parsed. Close it once it has an outcome, or will have none. */
     interface Expected extends AutoCloseable {
+        /** The site has asked for the batch again, so its hold on the seal lasts the full 15 s, also once it is closed. */
+        void onPutOff();
+
         @Override
         void close();
     }

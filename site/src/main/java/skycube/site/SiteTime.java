@@ -1,5 +1,7 @@
 package skycube.site;
 
+import skycube.wire.FleetSite;
+
 /**
  * The site's time, and how far the true time can be from it if one of the site's three clocks is wrong.
  *
@@ -19,6 +21,11 @@ public record SiteTime(long millis, long earliestMillis, long latestMillis, long
 
     public SiteTime rejectingFrom(long time) {
         return new SiteTime(millis, earliestMillis, latestMillis, rejectsBefore, time);
+    }
+
+    /** Whether the clock may be so far behind that a punctual record looks too far ahead, and gets 503. */
+    public boolean mayBeFarBehind() {
+        return latestMillis - millis > FleetSite.MAX_AHEAD_MILLIS / 2;
     }
 
     public static SiteTime exactly(long millis) {

@@ -35,8 +35,8 @@ import skycube.wire.SchemaFormat;
 final class FoundingSchemaFinder implements Endpoint {
     private static final long LIMIT_MILLIS = 5_000;
 
-    /** @param atHub the cluster's schema if a hub has just shown it, and otherwise the one with which the log began */
-    record Finding(FoundingSchemaState founding, Schema atHub) {}
+    /** @param atHub the cluster's schema if a hub has just shown it */
+    record Finding(FoundingSchemaState founding, Optional<Schema> atHub) {}
 
     private final Connection.Dialer dialer;
     private final List<String> hubs;
@@ -54,7 +54,7 @@ final class FoundingSchemaFinder implements Endpoint {
         Schema file = node.topology().schema();
         var noted = new FoundingSchemaState(node, firstWithin(file, FoundingSchemaState.notedAt(node).stream()));
         if (noted.isConfirmed()) {
-            return new Finding(noted, noted.schema());
+            return new Finding(noted, Optional.empty());
         }
         Optional<Schema> clusters = askHubs(node);
         boolean hasLog = ReplicatedLog.existsIn(SiteNode.logFolder(node));
@@ -73,7 +73,7 @@ final class FoundingSchemaFinder implements Endpoint {
                                 .formatted(SchemaFormat.describe(file), SchemaFormat.describe(schema)));
             }
         }
-        return new Finding(found, clusters.filter(_ -> found.isConfirmed()).orElse(found.schema()));
+        return new Finding(found, clusters.filter(_ -> found.isConfirmed()));
     }
 
     /** This costs no time, since a node without a log cannot serve before it has heard the others. */

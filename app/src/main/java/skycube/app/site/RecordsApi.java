@@ -111,7 +111,8 @@ record RecordsApi(
     private Receipt take(HttpCall call, Function<String, Format> formats, @Nullable UnsequencedRequest unnamed)
             throws IOException {
         InputStream body = call.bodyStream();
-        try (var _ = expect.get()) {
+        SiteLog.Expected expected = expect.get();
+        try (expected) {
             SiteHeaderCheck.requireSite(call, member.get().name());
             Format format = formats.apply(mediaType(call));
             var request = new IngestService.Request(
@@ -123,10 +124,17 @@ record RecordsApi(
                     call.peer(),
                     unnamed);
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
-            Receipt receipt = receiptOf(ingest.take(request));
+            SiteLog.Outcome outcome = ingest.take(request);
+            if (outcome instanceof Refusal refusal && refusal.trouble().isPassing()) {
+                expected.onPutOff();
+            }
+            Receipt receipt = receiptOf(outcome);
             call.noteReceipt();
             return receipt;
         } catch (BodyException e) {
+            if (e.reason() == BodyException.Reason.NO_ROOM) {
+                expected.onPutOff();
+            }
             throw afterDraining(body, new Problem(statusOf(e.reason()), String.valueOf(e.getMessage())));
         } catch (Problem problem) {
             throw afterDraining(body, problem);

@@ -58,6 +58,7 @@ import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.wire.Connection;
+import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkCongestionController;
@@ -105,7 +106,8 @@ final class SiteNode {
         this.node = node;
         firstSchema = schemas.founding().schema();
         schema = new SiteSchema(firstSchema, () -> opened.join().catalog());
-        addedFields = new AddedFieldsWait(schemas.atHub(), schema, SystemClock::elapsed);
+        addedFields = new AddedFieldsWait(
+                schemas.atHub(), () -> opened.join().catalog().fleet().map(Fleet::schema), SystemClock::elapsed);
         node.site()
                 .nodes()
                 .forEach(each -> urlsByNode.put(

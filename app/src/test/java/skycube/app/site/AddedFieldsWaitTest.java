@@ -3,18 +3,21 @@ package skycube.app.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 
 class AddedFieldsWaitTest {
-    private Schema inLog = new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of());
+    private Optional<Schema> inLog = Optional.empty();
     private long millis = 60_000;
-    private final AddedFieldsWait wait = new AddedFieldsWait(Schema.CDN, () -> inLog, () -> millis);
+    private final AddedFieldsWait wait = new AddedFieldsWait(Optional.of(Schema.CDN), () -> inLog, () -> millis);
 
     @Test
-    void itEndsWhenTheLogHasTheFieldsOfTheHub() {
+    void itEndsWhenTheLogHasAFleetWithTheFieldsOfTheHub() {
         assertThat(wait.isOver()).isFalse();
-        inLog = Schema.CDN;
+        inLog = Optional.of(new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of()));
+        assertThat(wait.isOver()).isFalse();
+        inLog = Optional.of(Schema.CDN);
         assertThat(wait.isOver()).isTrue();
     }
 

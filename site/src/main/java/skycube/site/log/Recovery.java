@@ -29,6 +29,9 @@ import skycube.site.log.store.SegmentRepairer;
  * IncarnationCheck}, a leader, the leader's entries or checkpoint, and the records that it lacks. One thread polls it.
  */
 final class Recovery {
+    /** A follower may hear its leader and still be unable to call it, and then it saves nothing. This is three calls in a row. */
+    private static final long LEADER_SILENCE_MILLIS = 6_000;
+
     /** The operator makes a file of this name to let a node go on without what it waits for. */
     static final String OVERRIDE = "accept-data-loss";
 
@@ -110,9 +113,13 @@ final class Recovery {
             return new Health(Role.LEADER, "");
         }
         boolean canElect = peers.stream().anyMatch(PeerNode::isReachable);
-        return leader(raft).isPresent()
-                ? new Health(Role.FOLLOWER, "", canElect && raft.hasLeaderHungUp())
-                : new Health(Role.NOT_SERVING, messages.waitForLeader(), canElect);
+        if (!(leader(raft).orElse(null) instanceof PeerNode leader)) {
+            return new Health(Role.NOT_SERVING, messages.waitForLeader(), canElect);
+        }
+        boolean isElecting = canElect && raft.hasLeaderHungUp();
+        return leader.unansweredMillis() < LEADER_SILENCE_MILLIS
+                ? new Health(Role.FOLLOWER, "", isElecting)
+                : new Health(Role.NOT_SERVING, messages.waitForLeader(), isElecting);
     }
 
     void poll(FullDiskPolicy disks, Now now) throws IOException {

@@ -34,6 +34,8 @@ final class SealTicker {
         if (diskHealth.refuses() || parts.peers.statuses().anyMatch(NodeStatus::refuses)) {
             sealer.onNodeRefusing(now);
         }
+        // The doubt is read after the time, so a time that has just leapt never comes with the doubt from before.
+        sealer.onClock(parts.clock.time(parts.environment.now()).mayBeFarBehind(), now);
         sealer.onApplied(own.applied().index(), progress.committed(), now);
         sealer.poll(
                 term,

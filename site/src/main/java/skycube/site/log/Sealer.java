@@ -105,6 +105,12 @@ final class Sealer {
         }
     }
 
+    synchronized void onClock(boolean mayBeFarBehind, Now now) {
+        if (policy != null) {
+            policy.onClock(mayBeFarBehind, now);
+        }
+    }
+
     synchronized void onNodeRefusing(Now now) {
         if (policy != null) {
             policy.onNodeRefusing(now);

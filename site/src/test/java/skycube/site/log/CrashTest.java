@@ -96,6 +96,19 @@ class CrashTest {
     }
 
     @Test
+    void aFollowerThatHearsItsLeaderButCannotCallItDoesNotServe() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess mute = site.others(site.leader()).getFirst();
+
+            site.others(mute).forEach(other -> site.cut(mute, other));
+            site.awaitHealth(mute, "cannot reach");
+
+            site.heal();
+            site.awaitAllServing();
+        }
+    }
+
+    @Test
     void aProcessRestartsWithoutTheThirdNodeButAMachineWaitsForIt() throws Exception {
         try (var site = new TestSite(folder)) {
             NodeProcess restarted = site.leader();

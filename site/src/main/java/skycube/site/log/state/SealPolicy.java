@@ -15,7 +15,7 @@ import skycube.cube.Span;
  * failure does not make punctual records late:
  *
  * <ul>
- *   <li>for 25 s after a quorum returns, which includes every change of leader;
+ *   <li>for 25 s after a quorum returns, which includes every change of leader, and after the time was in doubt;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
  *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
  *   <li>by 22 s for 15 s when the other follower fails next, since a producer may meet both failures;
@@ -79,6 +79,7 @@ public final class SealPolicy {
     private long unappliedMillis;
     private long appliedAsOf;
     private int reachableBefore;
+    private boolean wasClockInDoubt;
     private long settledBefore = Long.MAX_VALUE;
 
     /** @param isNewSite whether nothing was ever sealed, so that no failure can have held anybody up */
@@ -116,6 +117,15 @@ public final class SealPolicy {
         if (now.since(termSince) > BLIP_MILLIS) {
             nodeAwayAt = now.elapsed();
         }
+    }
+
+    /**
+     * Call it before each poll. While one of two clocks is far behind, the site refuses punctual records, and its seal stands still.
+     * It must not leap over their backlog when the time is known again.
+     */
+    public void onClock(boolean mayBeFarBehind, Now now) {
+        quorumSince = wasClockInDoubt && !mayBeFarBehind ? now.elapsed() : quorumSince;
+        wasClockInDoubt = mayBeFarBehind;
     }
 
     /** Call it before each poll for each follower that is out of reach or does not serve. */

@@ -20,6 +20,21 @@ class SealPolicyTest {
     private SealPolicy policy = new SealPolicy(LATENESS, true, now());
 
     @Test
+    void theSealDoesNotLeapWithAClockThatWasFarBehind() {
+        long sealed = 7_200_000;
+        var leaping = new SealPolicy(2_000, false, new Now(0, sealed));
+        for (long elapsed = 0; elapsed <= 100_000; elapsed += 100) {
+            boolean isBehind = elapsed < 70_000;
+            var now = new Now(elapsed, sealed + elapsed - (isBehind ? 3_600_000 : 0));
+            leaping.onClock(isBehind, now);
+
+            assertThat(leaping.poll(sealed, isBehind ? 1 : 2, now) > sealed)
+                    .as("at %d", elapsed)
+                    .isEqualTo(elapsed >= 95_000);
+        }
+    }
+
+    @Test
     void withoutTrafficASliceIsSealedJustAfterTheLateness() {
         runTo(7_200);
         assertThat(sealed).isEqualTo(START);
