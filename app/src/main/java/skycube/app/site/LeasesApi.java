@@ -28,6 +28,11 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
                     "send the number of your next batch as %s, and the time through which you have sent as %s"
                             .formatted(ProducerHeaders.SEQUENCE, ProducerHeaders.SENT_THROUGH));
         }
+        SiteLog.Health health = log.health();
+        if (health.role() == SiteLog.Role.NOT_SERVING && !service.takesLeases()) {
+            // Until it has caught up, the node cannot tell whether the site's time in service has begun.
+            throw new Problem(503, health.detail() + "; try another node of the site");
+        }
         var renewal = new LeaseRequest.Renew(
                 producer, sequence.getAsLong(), sentThrough.getAsLong(), call.peer(), log.clockMillis());
         try (var _ = log.expect()) {

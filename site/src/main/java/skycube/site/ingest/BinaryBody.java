@@ -52,13 +52,14 @@ public record BinaryBody(Batch batch, long hash) {
             require(in.fixed() == digestOf(schema), "it was made under another schema");
             long hash = in.fixed();
             byte[] encoded = in.bytes();
+            require(in.remaining() == 0, "it goes on after its batch");
             int size = BatchCodec.sizeOf(encoded);
             long numberBytes = (long) Long.BYTES * size * (1 + schema.fields().size());
             require(size <= MAX_RECORDS && numberBytes <= DecodedBody.MAX_BYTES, "it has too many records");
             share.growBy(numberBytes);
             Batch batch = BatchCodec.decodeOnDemand(schema, encoded);
             require(batch.columns().size() == schema.fields().size(), "it has another number of fields");
-            require(batch.memoryBytes() <= DecodedBody.MAX_BYTES, "it has too much text");
+            require(Math.max(batch.memoryBytes(), textBytes(batch)) <= DecodedBody.MAX_BYTES, "it has too much text");
             share.growBy(2 * batch.memoryBytes());
             requireTimely(batch, now);
             for (Column.Field field : schema.fields()) {
@@ -72,6 +73,20 @@ public record BinaryBody(Batch batch, long hash) {
 
     static BodyException refusal(String reason) {
         return new BodyException(BodyException.Reason.NEEDS_LINES, "send this batch as lines: " + reason);
+    }
+
+    /** A text counts for each record that has it, as it would in lines, and will in an export. */
+    private static long textBytes(Batch batch) {
+        long bytes = 0;
+        for (Batch.Values column : batch.columns()) {
+            if (column instanceof Batch.Texts texts) {
+                for (int record = 0; record < batch.size(); record++) {
+                    int entry = texts.codes()[record];
+                    bytes += texts.offsets()[entry + 1] - texts.offsets()[entry];
+                }
+            }
+        }
+        return bytes;
     }
 
     private static void requireTimely(Batch batch, SiteTime now) throws BodyException {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
@@ -81,6 +83,23 @@ class BinaryBodyTest {
                 .allSatisfy(body -> assertThatThrownBy(() -> take(Format.BINARY, body))
                         .hasMessageStartingWith("send this batch as lines"));
         assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void aSecondBatchInOneBodyIsNotPassedOver() {
+        byte[] one = new BinaryBody(twoRecords(NOW), 0).encode(DIGEST);
+        byte[] two = ByteBuffer.allocate(2 * one.length).put(one).put(one).array();
+
+        assertThatThrownBy(() -> take(Format.BINARY, two)).hasMessageContaining("goes on after its batch");
+    }
+
+    @Test
+    void aBodyHoldsNoMoreTextThanLinesCould() {
+        var records = new BatchBuilder(Schema.CDN);
+        IntStream.range(0, 1_100).forEach(_ -> records.add(NOW, "a", "p".repeat(16_000), 200, 1, 1));
+        byte[] body = new BinaryBody(records.build(), 0).encode(DIGEST);
+
+        assertThatThrownBy(() -> take(Format.BINARY, body)).hasMessageContaining("too much text");
     }
 
     private void take(Format format, byte[] body) throws BodyException {

@@ -25,7 +25,6 @@ import skycube.site.SiteTime;
 import skycube.site.ingest.BodyCompression;
 import skycube.site.ingest.Format;
 import skycube.site.ingest.IngestService;
-import skycube.site.ingest.OutdatedBatchRule;
 import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;

@@ -1,8 +1,8 @@
-package skycube.site.ingest;
+package skycube.site.log;
 
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteSchema;
-import skycube.site.log.OutdatedBatchGuard;
+import skycube.site.ingest.ServicePeriodCheck;
 import skycube.wire.Catalog;
 
 /** A batch is outdated if it was parsed without a field that the site keeps, or would be booked outside the site's time in service. */
