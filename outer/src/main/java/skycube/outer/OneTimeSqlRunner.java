@@ -6,8 +6,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.DuckDbSessions;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
@@ -27,18 +27,18 @@ public final class OneTimeSqlRunner {
     public record TypedAnswer(Answer answer, List<TypedColumn> columns) {}
 
     private final Schema schema;
-    private final DuckDbPool pool;
+    private final DuckDbSessions pool;
     private final PartAnswerSource source;
     private final TableCatalog catalog;
     private final ReaderScope scope;
 
-    public OneTimeSqlRunner(Schema schema, DuckDbPool pool, PartAnswerSource source, TableCatalog catalog) {
+    public OneTimeSqlRunner(Schema schema, DuckDbSessions pool, PartAnswerSource source, TableCatalog catalog) {
         this(schema, pool, source, catalog, ReaderScope.EVERYTHING);
     }
 
     /** @param catalog only the tables that are in the scope */
     public OneTimeSqlRunner(
-            Schema schema, DuckDbPool pool, PartAnswerSource source, TableCatalog catalog, ReaderScope scope) {
+            Schema schema, DuckDbSessions pool, PartAnswerSource source, TableCatalog catalog, ReaderScope scope) {
         this.scope = scope;
         this.schema = schema;
         this.pool = pool;

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
-import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
+import skycube.duckdb.DuckDbSessions;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
 import skycube.hub.model.Answer;
@@ -31,7 +31,7 @@ import skycube.sql.SqlException;
  * picked. Its other rows would not pass the outer SQL.
  */
 record QueryPartFetcher(
-        Schema schema, DuckDbPool pool, PartAnswerSource source, OuterSqlRunner sql, BooleanSupplier isAbandoned) {
+        Schema schema, DuckDbSessions pool, PartAnswerSource source, OuterSqlRunner sql, BooleanSupplier isAbandoned) {
     private static final int MAX_KEYS = 1_000;
     private static final int MAX_CHARACTERS = 16_000;
 

@@ -58,7 +58,11 @@ record OuterSqlComponents(
             TableCatalog tables =
                     AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(
-                    hubCaller.hub().schema(), questions, quotas.limiting(sites, scope), tables, scope);
+                    hubCaller.hub().schema(),
+                    questions.shareOf(scope.owner()),
+                    quotas.limiting(sites.shareOf(scope.owner()), scope),
+                    tables,
+                    scope);
         };
         return new OuterSqlComponents(hubCaller, oneTime, standing, lookups, quotas);
     }

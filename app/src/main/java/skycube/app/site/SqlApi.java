@@ -75,7 +75,7 @@ final class SqlApi {
         var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
         this.sql = scope -> new OneTimeSqlRunner(
                 schema.get(),
-                children,
+                children.shareOf(scope.owner()),
                 quotas.limiting(new OwnCube(scope.owner()), scope),
                 scope.lookupsOf(lookups.catalog()),
                 scope);

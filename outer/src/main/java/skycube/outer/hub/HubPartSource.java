@@ -1,9 +1,9 @@
 package skycube.outer.hub;
 
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Span;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.outer.PartAnswerSource;
@@ -12,14 +12,26 @@ import skycube.sql.Plan;
 
 /** Answers the parts of one-time questions at a hub, which asks the sites for all of them at once. */
 public final class HubPartSource implements PartAnswerSource {
-    /** Each makes every site read its cube and spend its link. */
-    private static final int MAX_QUESTIONS = 16;
+    /** Each makes every site read its cube and spend its link. One token may have 16. */
+    private static final int MAX_QUESTIONS = 22;
 
     private final HubThreadCaller hub;
-    private final Semaphore places = new Semaphore(MAX_QUESTIONS);
+    private final SharedCapacity places;
+    private final String owner;
 
     public HubPartSource(HubThreadCaller hub) {
+        this(hub, new SharedCapacity(MAX_QUESTIONS), "");
+    }
+
+    private HubPartSource(HubThreadCaller hub, SharedCapacity places, String owner) {
         this.hub = hub;
+        this.places = places;
+        this.owner = owner;
+    }
+
+    /** The same for the questions of one token's owner. */
+    public HubPartSource shareOf(String asker) {
+        return new HubPartSource(hub, places, asker);
     }
 
     @Override
@@ -29,7 +41,7 @@ public final class HubPartSource implements PartAnswerSource {
 
     @Override
     public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned) {
-        if (!places.tryAcquire()) {
+        if (!places.tryTake(owner, 1)) {
             throw new UnansweredException(
                     UnansweredException.Reason.BUSY,
                     "this hub has as many looks back under way as it takes; ask again, or ask the other hub");
@@ -42,7 +54,7 @@ public final class HubPartSource implements PartAnswerSource {
                             .toList()));
             return parts.stream().map(UnansweredException::require).toList();
         } finally {
-            places.release();
+            places.giveBack(owner, 1);
         }
     }
 }

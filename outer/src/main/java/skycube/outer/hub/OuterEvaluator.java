@@ -163,8 +163,8 @@ final class OuterEvaluator {
         List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
                 .map(lookups::upload)
                 .toList();
-        try (DuckDbSession session =
-                pool.open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND), () -> false)) {
+        try (DuckDbSession session = pool.shareOf(query.definition().owner())
+                .open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND), () -> false)) {
             for (int place = 0; place < tables.size(); place++) {
                 session.load(tables.get(place)
                         .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));

@@ -102,7 +102,7 @@ public final class StandingAnswerService {
             uploads.put(name, version.upload().id());
             return version.table();
         });
-        try (DuckDbSession session = cutting.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+        try (DuckDbSession session = cutting.shareOf(scope.owner()).open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
             CutQuery cut = QueryCutter.standing(
                             session, schema.get(), scope.lookupsOf(catalog), sql, this::haveSitesRoom)
                     .cut();
