@@ -49,7 +49,7 @@ public record CubeSettings(
         return memoryBytes / 4;
     }
 
-    /** For the increments that wait for a cut. Beyond it, they are dropped and the views lose their continuity. */
+    /** For the increments that wait for a cut. Beyond it they spill, or else are dropped, and the views lose their continuity. */
     long incrementBytes() {
         return memoryBytes / 2;
     }

@@ -96,6 +96,21 @@ class MemoryTest {
     }
 
     @Test
+    void incrementsBeyondTheirShareOfTheHeapStillReachTheNextCut() {
+        rig.cube.cut();
+        IntStream.range(0, 10).forEach(_ -> rig.add(draws.flood(1_000, START)));
+        rig.runTasks();
+
+        assertThat(rig.cube.cut().increments()).hasEntrySatisfying(EVERY_KEY.id(), bySlice -> {
+            var groups = bySlice.get(START).groups();
+            assertThat(IntStream.range(0, groups.size())
+                            .mapToLong(row -> groups.get(row, 0))
+                            .sum())
+                    .isEqualTo(10_000);
+        });
+    }
+
+    @Test
     void incrementsThatNobodyFetchesAreDroppedAndTheCutSaysSo() {
         rig.cube.cut();
         IntStream.range(0, 30).forEach(_ -> rig.add(draws.flood(1_000, START)));
@@ -103,6 +118,18 @@ class MemoryTest {
 
         assertThat(rig.cube.cut().increments()).isEmpty();
         assertThat(rig.cube.cut().increments()).containsOnlyKeys(EVERY_KEY.id());
+    }
+
+    @Test
+    void aSmallViewKeepsItsIncrementsWhenALargeOneLosesThem() {
+        View byStatus = Draws.speedBy(Filter.ALL, "status");
+        rig.cube.keep(Set.of(EVERY_KEY, byStatus));
+        rig.runTasks();
+        rig.cube.cut();
+        IntStream.range(0, 30).forEach(_ -> rig.add(draws.flood(1_000, START)));
+        rig.runTasks();
+
+        assertThat(rig.cube.cut().increments()).containsOnlyKeys(byStatus.id());
     }
 
     @Test
