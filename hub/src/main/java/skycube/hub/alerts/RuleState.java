@@ -38,7 +38,10 @@ final class RuleState {
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
         var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.slideMillis());
-        if (rule.shape().hasUpperLimit() && !coverageCheck.isCompleteEverywhere()) {
+        // Each window begins without records, and a share such as ok / greatest(count(*), 1) is 0 then.
+        boolean isTrueOfNothing = answer.rows().count() > 0
+                && answer.sitesWithoutRecords().size() == answer.sites().size();
+        if ((rule.shape().hasUpperLimit() || isTrueOfNothing) && !coverageCheck.isCompleteEverywhere()) {
             return;
         }
         boolean mayRaise = !coverageCheck.isMissed() || coverageCheck.end() >= newestFinal;

@@ -22,6 +22,7 @@ final class MadeUpAnswer {
     private final List<Row> listed = new ArrayList<>();
     private Rows rows = rowsOf(0, listed::get);
     private boolean hasUnlisted;
+    private List<String> withoutRecords = List.of();
 
     private MadeUpAnswer(int number) {
         window = new Span(number * WINDOW_MILLIS, (number + 1) * WINDOW_MILLIS);
@@ -76,6 +77,11 @@ final class MadeUpAnswer {
         return this;
     }
 
+    MadeUpAnswer withoutRecords() {
+        withoutRecords = List.of("a", "b");
+        return this;
+    }
+
     Answer build() {
         boolean exact = !hasUnlisted && listed.stream().noneMatch(Row::maybe);
         return new Answer(
@@ -90,7 +96,9 @@ final class MadeUpAnswer {
                 rows,
                 hasUnlisted ? Map.of() : null,
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of(),
+                withoutRecords);
     }
 
     static Row row(String domain, boolean maybe) {

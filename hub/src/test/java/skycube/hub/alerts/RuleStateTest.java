@@ -238,6 +238,15 @@ class RuleStateTest {
     }
 
     @Test
+    void soIsARowThatIsTrueOfNoRecords() {
+        judge(1, window(0).withoutRecords().with("x"));
+        assertThat(alerts()).isEmpty();
+
+        judge(13, window(0).withoutRecords().asFinal().with("x"));
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
     void windowsThatEndedBeforeTheRuleWasAddedRaiseNothing() {
         use(new Rule("errors", rule.settings(), rule.shape(), 10_000, 25_000));
 

@@ -1,0 +1,14 @@
+# A flood alone made small queries stale
+
+**How it showed.** The referee's `flat-flood`: one site at 140,000 records a second over 220,000 evenly used domains, with a heap of 1 GB and four threshold rules. Answers were 29 s stale on idle cores, and 13 s with 4 GB.
+
+**Cause.** A profile had two thirds of the cube's time in loads of windows, which a steady site never makes. Prints showed why. The totals between two cuts came to 93 to 118 MB, and may take 128 MB.
+One late cut passed that, so `TotalsSinceCut` dropped the increments of every view. All views then loaded their open windows again, and reported nothing meanwhile. Those loads made the next cut late too.
+
+| option | verdict |
+| --- | --- |
+| A larger share of the heap | It only moves the edge |
+| Spill up to four times the share, and then drop all | Tried on four crowded cores. An uplink that is short of CPU fell further behind with each round, until one refresh took 16 s |
+| **Spill up to twice the share, and then drop the largest view's alone** | Chosen. A late cut costs nothing, and a view that cannot keep up takes no other along |
+
+**Tests.** `MemoryTest.incrementsBeyondTheirShareOfTheHeapStillReachTheNextCut` and `aSmallViewKeepsItsIncrementsWhenALargeOneLosesThem`.
