@@ -26,6 +26,11 @@ A percentile's bounds come from further columns of its part's table. They are lo
 The first draft built a part's table before the test for sure rows had asked for its columns. DuckDB refused that SQL, and the query silently had no bounds.
 So the tests demand sure rows, and not only true ones.
 
+## What remains
+
+A row stays `_maybe` under a LIMIT that the hub applies, as with `ORDER BY count(DISTINCT path) DESC LIMIT 10`, and under DISTINCT or a test of a rank.
+To settle it, the hub must count the groups that may come before it. The bounded SQL has already dropped those that fail HAVING by their estimates, and knows nothing of the unlisted ones.
+
 ## Cost
 
 Preparing a query with outer SQL takes a few more calls to DuckDB, and its stored form is larger, by 32,768 characters at most.

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.hub.model.Answer;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 
 /** While the parts are not exact, outer SQL keeps their bounds, and a row that these settle is not in doubt. */
 class SureRowsTest {
@@ -25,6 +27,7 @@ class SureRowsTest {
             SELECT domain, count(*) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING countif(status < 500) / greatest(n, 1) < 2 - %d / 24
             SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n / (SELECT count(*) FROM requests) > %d / 300
             FROM (SELECT domain, count(*) AS n FROM requests WHERE status >= 500 GROUP BY 1) JOIN (SELECT domain, count(*) AS hits FROM requests GROUP BY 1) USING (domain) WHERE n / hits > %d / 100
+            SELECT domain, count(*) AS n FROM requests GROUP BY 1 QUALIFY n / sum(n) OVER () > %d / 300
             WITH g AS (SELECT site, count(*) AS n FROM requests GROUP BY 1) SELECT a.*, b.site AS other FROM g a JOIN g b ON a.n > b.n * %d / 30
             FROM (SELECT 'hits' AS k, count(*) AS n FROM requests UNION ALL SELECT 'domains', count(DISTINCT domain) FROM requests) WHERE n > %d
             SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n > %d UNION ALL BY NAME SELECT count(*) AS n, site FROM requests GROUP BY site
@@ -59,5 +62,12 @@ class SureRowsTest {
             new Oracle(300, seed).check(sql.formatted(30), sql.formatted(30));
             Oracle.withNulls(40, seed).check(sql.formatted(3), sql.formatted(3));
         }
+    }
+
+    @Test
+    @KnownBug(value = "a LIMIT that the hub applies leaves every row in doubt", failsWith = "not to be empty")
+    void aRowThatSurelyLiesWithinALimitAtTheHubIsSure() throws Exception {
+        aRowThatPassesByFarIsSureAndKeepsItsLowerBound(
+                "SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC LIMIT 1000");
     }
 }

@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,14 +14,21 @@ import skycube.outer.tree.DuckDbSyntaxService;
  *
  * @param tables they must be finished
  */
-record AggregateBounds(DuckDbSyntaxService syntax, GroupTableUnion tables, boolean isAligned) {
+record AggregateBounds(
+        DuckDbSyntaxService syntax, RecordsRelation.Selection selection, GroupTableUnion tables, boolean isAligned) {
     Optional<Ends> of(JsonNode node) {
+        if (new RankingWindowFunctions(syntax, selection).addsAllGroups(node)) {
+            JsonNode summand = childrenOf(node).getFirst();
+            return SiteAggregate.of(summand)
+                    .filter(total -> total.merge() == OutputMergeRule.SUM)
+                    .map(_ -> ofSum(node, summand, false, noLimit("BIGINT")));
+        }
         if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
             return Optional.of(ofTotal(node, total));
         }
         return Optional.of(node)
                 .filter(call -> functionOf(call).matches("count|count_star|countif"))
-                .map(call -> ofSum(call, !functionOf(call).equals("countif"), noLimit("BIGINT")));
+                .map(call -> ofSum(call, call, !functionOf(call).equals("countif"), noLimit("BIGINT")));
     }
 
     private Ends ofTotal(JsonNode value, SiteAggregate total) {
@@ -29,16 +37,17 @@ record AggregateBounds(DuckDbSyntaxService syntax, GroupTableUnion tables, boole
         JsonNode wasSent = syntax.template("_0 IS NOT NULL", value);
         boolean isNumber = Constant.isNumberType(total.type());
         return switch (total.merge()) {
-            case SUM, NONZERO_ROWS -> ofSum(value, total.isCount(), high);
+            case SUM, NONZERO_ROWS -> ofSum(value, value, total.isCount(), high);
             case MAX -> new Ends(value, high, wasSent, isNumber, true);
             case MIN -> new Ends(low, value, wasSent, isNumber, true);
             case KEY, NONE -> new Ends(low, high, isPositive(low), isNumber, true);
         };
     }
 
-    private Ends ofSum(JsonNode value, boolean isCount, JsonNode highOfRow) {
+    /** @param total the count or sum whose withheld records may add to the value */
+    private Ends ofSum(JsonNode value, JsonNode total, boolean isCount, JsonNode highOfRow) {
         JsonNode low = syntax.template("coalesce(_0, 0)", value);
-        JsonNode withheld = tables.withheld(value).orElseGet(() -> noLimit("BIGINT"));
+        JsonNode withheld = tables.withheld(total).orElseGet(() -> noLimit("BIGINT"));
         return new Ends(
                 low,
                 syntax.template("least(_0 + _1, _2)", low, withheld, highOfRow),

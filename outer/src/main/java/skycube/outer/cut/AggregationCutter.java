@@ -153,6 +153,7 @@ final class AggregationCutter {
                 parts);
         boolean followsPart = hasBounds
                 && keepsPassingGroups(dropsLimit)
+                && selection.qualify().isEmpty()
                 && folding.having().stream().allMatch(BoundsSqlWriter::isOfKeysOnly);
         OuterSqlFragment.Bounder bounded = subqueries -> {
             boolean isAllKnown = followsPart
@@ -165,7 +166,7 @@ final class AggregationCutter {
                     || hasUnnest()) {
                 return Optional.empty();
             }
-            var aggregates = new AggregateBounds(syntax, tables, isAligned);
+            var aggregates = new AggregateBounds(syntax, selection, tables, isAligned);
             var endsWriter = new BoundsSqlWriter(
                     syntax,
                     value -> BoundsSqlWriter.needsNoTotals(value, selection.items()),
@@ -187,7 +188,7 @@ final class AggregationCutter {
                 CutQuery.Membership.of(tables.mainTable().partNumber(), hasRowColumn, followsPart));
     }
 
-    /** A test that a group surely has records, and surely passes HAVING and LIMIT. */
+    /** A test that a group surely has records, and surely passes HAVING, QUALIFY and LIMIT. */
     private JsonNode isSure(ClausePushdown folding, GroupTable main, BoundsSqlWriter ends) {
         if (!keepsPassingGroups(keepsPartsRows(folding))) {
             return syntax.template("false");
@@ -199,7 +200,10 @@ final class AggregationCutter {
                 : syntax.template(
                         selection.groups().isEmpty() ? "true" : "_0 > 0",
                         SiteAggregate.count(RecordPredicate.TRUE).node());
-        return ends.and(List.of(isListed, ends.surely(folding.having())));
+        return ends.and(List.of(
+                isListed,
+                ends.surely(folding.having()),
+                ends.surely(selection.qualify().stream().toList())));
     }
 
     private void warnOf(JsonNode call, boolean needsEachRecord) {
@@ -225,10 +229,9 @@ final class AggregationCutter {
                 .anyMatch(trees -> contains(array(trees), Normalizer::isRecords));
     }
 
-    /** Whether each of the part's rows that passes HAVING is one of the query's. */
+    /** Whether each of the part's rows that passes HAVING and QUALIFY is one of the query's. */
     private boolean keepsPassingGroups(boolean isLimitInPart) {
         return !read.records().areOptional()
-                && selection.qualify().isEmpty()
                 && selection.distinct().isEmpty()
                 && (selection.limit().isEmpty() || isLimitInPart)
                 && !hasUnnest();

@@ -57,16 +57,20 @@ record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
 
     /** The aggregate over all records that a window function gives, as {@code sum(count(*)) OVER ()} gives {@code count(*)}. */
     Optional<JsonNode> grandTotalOf(JsonNode node) {
-        boolean addsAllGroups = isUnpartitioned(node, "sum")
+        return childrenOf(node).stream()
+                .findFirst()
+                .filter(call -> addsAllGroups(node) && NestedAggregationMerger.addsUp(call));
+    }
+
+    /** Whether it is a window function that sums a value over all the groups that have records. */
+    boolean addsAllGroups(JsonNode node) {
+        return isUnpartitioned(node, "sum")
                 && selection.having().isEmpty()
                 && selection.hasPlainGroups()
                 && node.get("orders").isEmpty()
                 && frameOf(node).matches("UNBOUNDED_PRECEDING (CURRENT_ROW_RANGE|UNBOUNDED_FOLLOWING) NO_OTHER")
                 && !node.get("distinct").asBoolean()
                 && !node.hasNonNull("filter_expr");
-        return childrenOf(node).stream()
-                .findFirst()
-                .filter(call -> addsAllGroups && NestedAggregationMerger.addsUp(call));
     }
 
     private boolean looksOnlyBack(JsonNode window) {

@@ -140,8 +140,8 @@ public final class AnswersTable implements WindowTable {
     /** A window that has expired or cannot be had is an error, since a sum would silently lack it. Without {@code from}, the table begins after the expired ones. */
     @Override
     public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
+        long keptMillis = hub.ask(Hub::finalsKeptMillis);
         long time = hub.ask(Hub::time);
-        long keptMillis = hub.ask((it, _) -> it.fleet().finalsMillis());
         WindowSeries all = query.windows();
         WindowSeries windows = from.isPresent()
                 ? all.startingFrom(from.getAsLong())
