@@ -13,6 +13,12 @@ final class FollowerAbsences {
 
     private final Map<String, Absence> latest = new HashMap<>();
 
+    /** Whether a follower is away, and has not only just gone. */
+    boolean isAnyLongAway(Now now) {
+        return latest.values().stream()
+                .anyMatch(one -> now.since(one.seenAt()) <= APART_MILLIS && now.since(one.beganAt()) > APART_MILLIS);
+    }
+
     /** Returns whether this begins an absence, and follows one of the other node that was seen within so long. */
     boolean beginsAfterAnother(String node, long withinMillis, Now now) {
         if (latest.get(node) instanceof Absence own && now.since(own.seenAt()) <= APART_MILLIS) {

@@ -18,7 +18,7 @@ import skycube.cube.Span;
  *   <li>for 25 s after a quorum returns, which includes every change of leader, and after the time was in doubt;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
  *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
- *   <li>by 22 s for 15 s when the other follower fails next, since a producer may meet both failures;
+ *   <li>by 22 s for 22 s when another node fails next, since a producer may meet both failures;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a batch that is committed, until it is applied and so its producer is known;
  *   <li>for a named producer without a lease that has not got past it yet, as {@link Progress} decides. Time for which the site
@@ -189,7 +189,7 @@ public final class SealPolicy {
         if (now.since(nodeAwayAt) < RETRY_MILLIS) {
             limit = Math.min(limit, now.wall() - RETRY_MILLIS);
         }
-        if (now.since(secondFailureAt) < HOLD_MILLIS) {
+        if (now.since(secondFailureAt) < 2 * RETRY_MILLIS) {
             limit = Math.min(limit, now.wall() - 2 * RETRY_MILLIS);
         }
         for (Hold hold : holds) {
@@ -219,6 +219,7 @@ public final class SealPolicy {
         }
         quorumSeenAt = reachable > 0 ? now.elapsed() : quorumSeenAt;
         nodeAwayAt = reachable < 2 ? now.elapsed() : nodeAwayAt;
+        secondFailureAt = reachable == 0 && absences.isAnyLongAway(now) ? now.elapsed() : secondFailureAt;
         reachableBefore = reachable;
     }
 

@@ -119,6 +119,18 @@ class SealPolicyTest {
     }
 
     @Test
+    void soMayOneThatTheSiteRefusesForAMomentBeforeItMeetsANodeThatIsLongAway() {
+        runTo(30_000, () -> away("a"));
+        runTo(31_000, () -> {
+            away("a");
+            reachable = 0;
+        });
+        runTo(51_000, () -> away("a"));
+
+        assertThat(sealed).isLessThanOrEqualTo(START + 31_000 - LATENESS);
+    }
+
+    @Test
     void soMayOneThatIsSendingABacklog() {
         runTo(4_000, () -> send("p", elapsed));
         runTo(60_000, () -> {
