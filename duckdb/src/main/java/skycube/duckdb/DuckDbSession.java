@@ -225,10 +225,10 @@ public final class DuckDbSession implements AutoCloseable {
     }
 
     private void watch(BooleanSupplier isAbandoned) {
-        long began = System.nanoTime();
+        var running = new RunningTime(System::nanoTime);
         try {
             while (!closed.await(WATCH_MILLIS, TimeUnit.MILLISECONDS)) {
-                boolean isOver = (System.nanoTime() - began) / 1_000_000 > timeoutMillis || isAbandoned.getAsBoolean();
+                boolean isOver = running.millis() > timeoutMillis || isAbandoned.getAsBoolean();
                 if (isOver && isDecided.compareAndSet(false, true)) {
                     child.kill();
                 }

@@ -40,7 +40,7 @@ final class StatementParser {
             }
             throw new DuckDbException(
                     INVALID,
-                    "parser".equals(reply.get("error_type"))
+                    reply.containsKey("error_message") && !"not implemented".equals(reply.get("error_type"))
                             ? String.valueOf(reply.get("error_message"))
                             : "a query is one SELECT, and changes nothing");
         } catch (StreamConstraintsException _) {
