@@ -49,12 +49,13 @@ public final class Cluster implements AutoCloseable {
      * For tests: all of a blueprint in one folder, with small nodes on links of 20 Mbit/s and 40 ms, ready to serve.
      */
     public static Cluster start(TopologyBuilder blueprint, Path folder) throws IOException, InterruptedException {
+        return start(blueprint, folder, NodeLaunchSettings.ofThisBuild().frugal());
+    }
+
+    static Cluster start(TopologyBuilder blueprint, Path folder, NodeLaunchSettings launcher)
+            throws IOException, InterruptedException {
         blueprint.write(folder.resolve(TOPOLOGY));
-        var cluster = new Cluster(
-                folder.resolve(TOPOLOGY),
-                NodeLaunchSettings.ofThisBuild().frugal(),
-                folder.resolve("data"),
-                folder.resolve("logs"));
+        var cluster = new Cluster(folder.resolve(TOPOLOGY), launcher, folder.resolve("data"), folder.resolve("logs"));
         try {
             cluster.startOn(_ -> true, _ -> new Link(20, Duration.ofMillis(40)));
             cluster.awaitHealthy();
