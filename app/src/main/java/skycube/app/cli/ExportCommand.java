@@ -131,11 +131,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         if (source.query == null) {
             FailoverClient site = cluster.site(requireNonNull(source.site));
             try (var files = new ParquetFolder(folder, source.site)) {
-                files.fill(
-                        new Span(from, to),
-                        RECORDS_FILE_MILLIS,
-                        RECORDS_FILE_MILLIS,
-                        (span, sink) -> sealedRecords(site, span, counted(sink)));
+                archiveRecords(site, files);
             }
             return isAllSealed;
         }
@@ -148,6 +144,33 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
                     (span, sink) -> finals.export(span, counted(sink)));
         }
         return finals.finish();
+    }
+
+    /** Time that has expired is named at the end, so that it does not keep the later records out of the archive. */
+    private void archiveRecords(FailoverClient site, ParquetFolder files) throws IOException {
+        long start = from;
+        while (start < to) {
+            try {
+                files.fill(
+                        new Span(start, to),
+                        RECORDS_FILE_MILLIS,
+                        RECORDS_FILE_MILLIS,
+                        (span, sink) -> sealedRecords(site, span, counted(sink)));
+                break;
+            } catch (FailoverClient.Refusal refusal) {
+                long keptFrom = refusal.problem.path("kept_from").asLong();
+                if (refusal.status != 410 || keptFrom <= start) {
+                    throw refusal;
+                }
+                start = keptFrom;
+            }
+        }
+        if (start > from) {
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
+                    "left out the time before %s that the folder lacks, since its records have expired"
+                            .formatted(Instant.ofEpochMilli(start)));
+        }
     }
 
     /** A file must never lack a record that the site books later, so it ends where the site has sealed. */

@@ -70,14 +70,16 @@ final class ParquetFile implements Closeable {
         }
     }
 
-    /** The file appears whole or not at all. Without rows there is none, since nothing tells its columns. */
+    boolean hasRows() {
+        return !types.isEmpty();
+    }
+
+    /** The file appears whole or not at all. It must have rows, since nothing else tells its columns. */
     void publishAs(Path file) throws IOException {
         rows.close();
-        if (!types.isEmpty()) {
-            convert();
-            FileOperations.sync(parquetDraft);
-            Files.move(parquetDraft, file, StandardCopyOption.ATOMIC_MOVE);
-        }
+        convert();
+        FileOperations.sync(parquetDraft);
+        Files.move(parquetDraft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

@@ -20,6 +20,7 @@ import skycube.cube.Span;
 /**
  * The Parquet files of one site's records or one query's finals, named {@code SOURCE.START-END.parquet}. A file holds all the rows of its
  * span. An export skips the time that files cover already, so it can be repeated or resumed with any span, and no row is there twice.
+ * A span without rows is covered by an empty file {@code .SOURCE.START-END.empty}, or it would be asked for again after it has expired.
  */
 final class ParquetFolder implements Closeable {
     interface Rows {
@@ -46,7 +47,8 @@ final class ParquetFolder implements Closeable {
             lock.close();
             throw new IOException("another export of " + source + " is writing there");
         }
-        var name = Pattern.compile(Pattern.quote(this.source) + "\\.(\\d{1,18})-(\\d{1,18})\\.parquet");
+        var name =
+                Pattern.compile("\\.?" + Pattern.quote(this.source) + "\\.(\\d{1,18})-(\\d{1,18})\\.(parquet|empty)");
         FileOperations.list(folder).stream()
                 .map(file -> name.matcher(file.toFile().getName()))
                 .filter(Matcher::matches)
@@ -65,7 +67,12 @@ final class ParquetFolder implements Closeable {
             long end = Math.min(Math.min(span.end(), nextFile), (start / fileMillis + 1) * fileMillis);
             try (var file = new ParquetFile(folder, source)) {
                 long reached = rows.export(new Span(start, end), file::add);
-                file.publishAs(folder.resolve(source + "." + start + "-" + reached + ".parquet"));
+                String name = source + "." + start + "-" + reached;
+                if (file.hasRows()) {
+                    file.publishAs(folder.resolve(name + ".parquet"));
+                } else if (reached > start) {
+                    Files.createFile(folder.resolve("." + name + ".empty"));
+                }
                 start = firstLacking(Math.min(end, reached + stepMillis));
             }
         }
