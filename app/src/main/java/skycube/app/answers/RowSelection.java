@@ -2,11 +2,14 @@ package skycube.app.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 import skycube.cube.ByteReader;
@@ -24,6 +27,9 @@ public record RowSelection(String sort, boolean descending, String search) {
     public static final RowSelection ALL = new RowSelection("", false, "");
 
     private static final int MAX_SEARCH_LENGTH = 1_000;
+
+    /** A number as tables show it, such as 43,478. */
+    private static final Pattern WITH_COMMAS = Pattern.compile("-?\\d{1,3}(,\\d{3})+(\\.\\d+)?");
 
     public static RowSelection of(HttpCall call) {
         String sort = Objects.requireNonNullElse(call.parameter("sort"), "");
@@ -69,16 +75,31 @@ public record RowSelection(String sort, boolean descending, String search) {
         }
     }
 
-    /** A row is found if one of its texts contains what is sought, in any case, or one of its exact numbers is just that. */
+    /** A row is found if one of its texts contains what is sought, in any case, or one of its exact numbers equals it. */
     Predicate<Row> filter() {
-        return row -> search.isEmpty() || row.values().stream().anyMatch(this::isFoundIn);
+        Optional<BigDecimal> number =
+                numberIn(WITH_COMMAS.matcher(search).matches() ? search.replace(",", "") : search);
+        return row -> search.isEmpty() || row.values().stream().anyMatch(value -> isFoundIn(value, number));
     }
 
-    private boolean isFoundIn(Row.Value value) {
+    private boolean isFoundIn(Row.Value value, Optional<BigDecimal> number) {
         if (!(value instanceof Row.Exact(Object exact))) {
             return false;
         }
         String text = String.valueOf(exact).toLowerCase(Locale.ROOT);
+        if (exact instanceof Number && number.isPresent()) {
+            return numberIn(text)
+                    .filter(own -> own.compareTo(number.get()) == 0)
+                    .isPresent();
+        }
         return exact == null || exact instanceof Number ? text.equals(search) : text.contains(search);
+    }
+
+    private static Optional<BigDecimal> numberIn(String text) {
+        try {
+            return Optional.of(new BigDecimal(text));
+        } catch (NumberFormatException _) {
+            return Optional.empty();
+        }
     }
 }
