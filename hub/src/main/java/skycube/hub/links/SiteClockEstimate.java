@@ -9,8 +9,9 @@ import skycube.wire.FleetSite;
  *
  * @param earlier the time by the frame before the last
  * @param doubt the last frame may have taken this long to cross, so the site's times can be later by as much
+ * @param isSealHeld a seal that stands still says only that its time has passed
  */
-record SiteClockEstimate(long sealed, long clock, long earlier, long doubt) {
+record SiteClockEstimate(long sealed, long clock, long earlier, long doubt, boolean isSealHeld) {
     /** Two clocks that differ by no more than this agree. */
     static final long TOLERANCE_MILLIS = 5_000;
 
@@ -26,7 +27,8 @@ record SiteClockEstimate(long sealed, long clock, long earlier, long doubt) {
                 receiver.progress().sealedBefore() + receiver.recency().progressAge(now),
                 receiver.progress().clock() + receiver.recency().progressAge(now),
                 receiver.recency().earlierOpinionOfTime(now),
-                receiver.recency().progressDoubtMillis());
+                receiver.recency().progressDoubtMillis(),
+                receiver.recency().isSealHeld());
     }
 
     /** A leap ahead counts only once a second frame repeats it. */
@@ -38,7 +40,7 @@ record SiteClockEstimate(long sealed, long clock, long earlier, long doubt) {
     /** A leader whose clock does not fit its own site's seal cannot outvote a clock that does. */
     boolean bearsOut(long time) {
         return (time >= clock - TOLERANCE_MILLIS && time <= clock + doubt + TOLERANCE_MILLIS)
-                || (time >= sealed && time <= sealed + USUAL_SEAL_LAG_MILLIS)
+                || (!isSealHeld && time >= sealed && time <= sealed + USUAL_SEAL_LAG_MILLIS)
                 || (fitsSeal(time) && !fitsSeal(clock));
     }
 

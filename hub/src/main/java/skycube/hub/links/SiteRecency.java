@@ -15,6 +15,9 @@ public final class SiteRecency {
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
 
+    /** A seal that nothing holds moves once in each slice. */
+    private static final long HELD_SEAL_MILLIS = Span.SLICE_MILLIS + 2_000;
+
     private final OutageTracker outages = new OutageTracker(UNREACHABLE_MILLIS);
     /** How long the site had been silent when this hub started. It counts until the site is heard. */
     private final long earlierSilenceMillis;
@@ -25,6 +28,7 @@ public final class SiteRecency {
 
     private long progressBuiltBy = Now.LONG_AGO;
     private long progressBuiltSince = Now.LONG_AGO;
+    private long sealMovedAt = Now.LONG_AGO;
     private long timeBeforeLastFrame = Long.MAX_VALUE;
     /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
     private long currentAt = Long.MAX_VALUE;
@@ -74,6 +78,11 @@ public final class SiteRecency {
     /** How much older than {@link #progressAge} the progress can be, for the time that its frame took to cross. */
     long progressDoubtMillis() {
         return progressBuiltBy - progressBuiltSince;
+    }
+
+    /** Whether the site's frames have shown the same seal for a while, as they do while a lease holds it. */
+    boolean isSealHeld() {
+        return progressBuiltBy - sealMovedAt > HELD_SEAL_MILLIS;
     }
 
     /** Whether the site had sealed that window when it came back from an outage. */
@@ -138,6 +147,8 @@ public final class SiteRecency {
         timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
                 ? Long.MAX_VALUE
                 : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
+        sealMovedAt =
+                frame.encoded().progress().sealedBefore() == progress.sealedBefore() ? sealMovedAt : frame.builtBy();
         progress = frame.encoded().progress();
         progressBuiltBy = frame.builtBy();
         progressBuiltSince = frame.builtSince();

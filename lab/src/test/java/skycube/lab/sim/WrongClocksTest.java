@@ -22,6 +22,7 @@ import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
+import skycube.site.LeaseRequest;
 import skycube.wire.FleetSite;
 
 /** A hub's clock, or a site leader's, is far off. That must cost no final answer and delay no query. */
@@ -42,6 +43,17 @@ class WrongClocksTest {
         hubs.put(EAST, "count", COUNT);
         finalStart = Span.sliceOf(now()) + 5_000;
         hubs.run(25);
+    }
+
+    @Test
+    void aSealThatALeaseHoldsDoesNotVouchForAHubsSlowClock() {
+        east.machine().setClockOff(-30_000);
+        sites.getFirst().changeLease(new LeaseRequest.Renew("silent", 1, now(), "edge", now()));
+
+        for (int second = 0; second < 60; second++) {
+            hubs.run(1);
+            assertThat(hubs.hub(EAST).time(east.machine().now())).isGreaterThan(now() - 5_000);
+        }
     }
 
     @Test
