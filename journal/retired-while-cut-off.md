@@ -22,7 +22,6 @@ it refuses batches with records from that `until` on. If it does not accept with
 
 **Tests.** `SiteStandingTest.aSiteIsRetiredOnlyWhileItIsInReach`, `aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn`, and `FleetStandingCheckTest`.
 
-## Two leads of the same test
+## A lead of the same test
 
-- A command that repeated the values in force got 200 while a vote on other values was open, so it did not call that off. It now waits for the vote: `SiteStandingTest.theTimesInForceAreNotConfirmedWhileAVoteOnOthersIsOpen`.
-- A write-off that got 503 stayed noted after its site had returned, and a second outage could carry it out. It is now forgotten: `aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack`.
+A write-off that got 503 stayed noted after its site had returned, and a second outage could carry it out. It is now forgotten: `aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack`.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.fleet.ChangeOutcome.Made;
 import skycube.hub.fleet.ChangeOutcome.Refused;
@@ -169,10 +170,7 @@ final class FleetChangeQueue {
         try {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
             if (next.equals(fleet)) {
-                change.mayHold = true;
-                return isStoredElsewhere(fleet) && !mayBeUndoneByOpenVote(change, time, now)
-                        ? Optional.of(new Made())
-                        : Optional.empty();
+                return confirmPresentFleet(change, time, now);
             }
             if (change.isProposed && consent.takeRejection().orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
@@ -189,14 +187,28 @@ final class FleetChangeQueue {
         }
     }
 
-    /** A command that repeats the values in force may be meant to call off an earlier one, which can still be decided. */
-    private boolean mayBeUndoneByOpenVote(Change change, long time, Now now) {
-        return change.isCommand
-                && open.versions().stream().anyMatch(undecided -> {
-                    Fleet asked = change.edit.apply(undecided, time + AGREEMENT_MILLIS, now);
-                    return !FleetSettings.of(asked).equals(FleetSettings.of(undecided))
-                            || !asked.schema().equals(undecided.schema());
-                });
+    /**
+     * A command that repeats the values in force may be meant to call off an earlier one, whose vote is still open. It takes that
+     * one's place, and is confirmed once the vote has ended, since the sites may have accepted the earlier one already.
+     */
+    private Optional<ChangeOutcome> confirmPresentFleet(Change change, long time, Now now) {
+        change.mayHold = true;
+        Predicate<Fleet> contradicts = undecided -> {
+            Fleet asked = change.edit.apply(undecided, time + AGREEMENT_MILLIS, now);
+            return !FleetSettings.of(asked).equals(FleetSettings.of(undecided))
+                    || !asked.schema().equals(undecided.schema());
+        };
+        if (!change.isCommand || open.versions().stream().noneMatch(contradicts)) {
+            return isStoredElsewhere(active.get()) ? Optional.of(new Made()) : Optional.empty();
+        }
+        if (contradicts.test(open.newest()) && !lacksOtherHub(active.get(), change)) {
+            propose(active.get(), change, now);
+        }
+        return Optional.empty();
+    }
+
+    private boolean lacksOtherHub(Fleet next, Change change) {
+        return consent.isNeededFor(next) && !links.catalogs().hasHeardPeerSince(change.askedAt);
     }
 
     /** A refusal says that nothing changes. So it waits for the end of a vote that may be on this very change. */
@@ -212,7 +224,7 @@ final class FleetChangeQueue {
     private Optional<String> obstacleTo(Fleet next, Change change, Now now) {
         Fleet fleet = active.get();
         boolean movesSite = next.regionChanges() > fleet.regionChanges();
-        if (consent.isNeededFor(next) && !links.catalogs().hasHeardPeerSince(change.askedAt)) {
+        if (lacksOtherHub(next, change)) {
             return Optional.of(
                     "both hubs must agree and the other is out of reach. Bring it back, or replace or remove it in the"
                             + " topology. If this hub's topology has left it out already, the hub's status says why that has not removed it");

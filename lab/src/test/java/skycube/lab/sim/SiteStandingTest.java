@@ -55,12 +55,15 @@ class SiteStandingTest {
     void theTimesInForceAreNotConfirmedWhileAVoteOnOthersIsOpen() {
         retireS2(at(300));
         motions.lose(VoteRequest.Fence.class);
-        retireS2(at(400));
-        hubs.stopSite(0);
-        hubs.stopSite(1);
+        retireS2(at(200));
+        List.of(EAST, WEST).forEach(hub -> hubs.cut(hub, "s0", "s1"));
         hubs.run(20);
 
         assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Unsettled.class);
+
+        motions.loseNone();
+        List.of(EAST, WEST).forEach(hubs::reconnect);
+        assertThat(s2().until()).as("since no site had accepted the other time").isEqualTo(at(300));
     }
 
     @Test
