@@ -89,8 +89,10 @@ final class CatchUpAnswerGate {
         knowsRegions = isKnown;
     }
 
+    /** A hub that ran on while it was removed was away until then, although it never catches up. */
     void setRemovedAt(long time) {
         removedAt = time;
+        awayUntil = Math.max(awayUntil, time);
     }
 
     /** Why the window's open answer must not be shown now, if it must not. */

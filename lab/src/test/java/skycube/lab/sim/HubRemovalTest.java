@@ -214,6 +214,25 @@ class HubRemovalTest {
         assertThat(hubs.isFinal(WEST, "s1", 120)).as("the hubs' finals").isFalse();
     }
 
+    @Test
+    void aHubThatIsRemovedAndAddedWhileItRunsCutOffAlsoWaitsForTheOthersFinals() {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.runUntil(50);
+        hubs.cutOff(WEST);
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.stopSite(1);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(25), now));
+        edit(file -> TopologyEdits.withHubs(file, List.of("east", "west")));
+
+        hubs.join("west", "s0", "s2");
+        hubs.run(30);
+
+        assertThat(hubs.isFinal(WEST, "all", 30)).isTrue();
+        assertThat(hubs.read(WEST, "all", 60)).isInstanceOf(AnswerReply.NotYet.class);
+    }
+
     /** West is then added again, and does not hear east. */
     private void writeOffWhileWestIsRemoved() {
         hubs.put(EAST, "all", TwoHubs.COUNT);
