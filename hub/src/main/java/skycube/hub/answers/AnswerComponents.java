@@ -183,8 +183,9 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans.pendingAnswers().forEach(PendingAnswer::onFleetChanged);
     }
 
-    /** Sets the versions of the fleet whose regions may yet replace those of the present one. */
+    /** Sets the versions of the fleet that may yet replace the present one. */
     public void setAlternatives(List<Fleet> versions) {
+        expiry.setUndecided(versions);
         if (rollCall.setAlternatives(versions)) {
             sharedPlans.all().stream()
                     .filter(sharedPlan -> sharedPlan.plan().usesRegion())

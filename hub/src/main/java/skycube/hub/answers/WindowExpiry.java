@@ -7,6 +7,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.AnswerReply;
+import skycube.wire.Fleet;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
@@ -30,6 +31,7 @@ final class WindowExpiry {
     private final LinkState links;
     private final ChangedWindowPolicy changed;
     private final BooleanSupplier isSureOfFleet;
+    private List<Fleet> undecided = List.of();
 
     WindowExpiry(
             SharedPlans sharedPlans,
@@ -50,12 +52,20 @@ final class WindowExpiry {
      */
     boolean knowsRetention() {
         return isSureOfFleet.getAsBoolean()
+                && undecided.stream()
+                        .allMatch(next ->
+                                next.finalsMillis() <= links.sites().fleet().finalsMillis())
                 && (links.hasPeersCatalog()
                         || links.sites().active().stream()
                                 .map(receiver -> receiver.site().name())
                                 .filter(links.sites()::isVoter)
                                 .allMatch(site ->
                                         links.membership().finalsHeldAfter(site).isEmpty()));
+    }
+
+    /** Sets the versions of the fleet that may have been decided without this hub hearing of it. */
+    void setUndecided(List<Fleet> versions) {
+        undecided = versions;
     }
 
     /** Empty if the query has that window, or still owes it. */

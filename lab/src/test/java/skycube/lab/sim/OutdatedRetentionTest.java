@@ -7,12 +7,14 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
+import skycube.wire.VoteRequest;
 
 /** A hub whose fleet may be from before {@code retention.finals} was made longer lets nothing expire by it. */
 @Execution(CONCURRENT)
@@ -54,6 +56,27 @@ class OutdatedRetentionTest {
 
         assertThat(hubs.isFinal(EAST, "all", 40)).isTrue();
         assertThat(hubs.isFinal(WEST, "all", 40)).isTrue();
+    }
+
+    @Test
+    void aHubThatHasAgreedToTheChangeAndMissedTheVoteExpiresNothing() {
+        TwoHubs hubs = clusterWithShortRetention(3);
+        hubs.cut(EAST, "s2");
+        hubs.cut(WEST, "s0", "s1");
+        var isCut = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Fence && !isCut.getAndSet(true)) {
+                hubs.separate("east", "west");
+            }
+        });
+        hubs.machine(EAST).keepFinalsFor(Duration.ofDays(62));
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.runUntil(200);
+
+        hubs.reconnect(WEST);
+
+        assertThat(hubs.isFinal(EAST, "all", 40)).isTrue();
     }
 
     private static TwoHubs clusterWithShortRetention(int sites) {
