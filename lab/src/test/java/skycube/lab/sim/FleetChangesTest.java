@@ -336,7 +336,7 @@ class FleetChangesTest {
     }
 
     @Test
-    void aHubThatIsAddedAgainGivesUpFinalsThatAChangeHasContradicted() {
+    void aHubThatWasDeclaredLostAndIsAddedAgainBringsBackTheFinalsThatItHadShown() {
         hubs.machine(EAST).kill();
         runUntil(40);
         assertThat(sitesOfFinal(WEST, 25)).contains("s1");
@@ -355,7 +355,7 @@ class FleetChangesTest {
         runUntil(130);
 
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(AnswerReply.Expired.class);
+            assertThat(sitesOfFinal(hub, 25)).contains("s1");
         }
         assertThat(sitesOfFinal(WEST, 90)).isEqualTo(sitesOfFinal(EAST, 90)).doesNotContain("s1");
     }
