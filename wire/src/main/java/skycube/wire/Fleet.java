@@ -221,6 +221,12 @@ public record Fleet(
                 && history.entries().stream().flatMap(FleetSettings::hubsIn).anyMatch(name::equals);
     }
 
+    public boolean hasRemovedAnyHub() {
+        return history.entries().stream()
+                .flatMap(FleetSettings::hubsIn)
+                .anyMatch(name -> hub(name).isEmpty());
+    }
+
     /** The names of the earlier version's sites that begin later in this one. */
     public Set<String> sitesPostponedFrom(Fleet earlier) {
         return sites.stream()

@@ -45,6 +45,7 @@ public final class CatalogWriter {
     private final Supplier<Now> polledAt;
     private final CatalogUpToDateCheck upToDateCheck;
     private final LookupUploadManager lookups;
+    private final DeniedQueries denied;
     private final TimedWaits waits = new TimedWaits();
 
     private long clearedAt;
@@ -65,6 +66,7 @@ public final class CatalogWriter {
         this.answers = answers;
         this.polledAt = polledAt;
         lookups = new LookupUploadManager(catalogStore::catalog);
+        denied = new DeniedQueries(parts.store());
         upToDateCheck = new CatalogUpToDateCheck(parts.store(), links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
@@ -78,6 +80,10 @@ public final class CatalogWriter {
     public void learnProved(List<SignedEntry> entries) {
         Catalog before = catalogStore.catalog();
         catalogStore.add(entries);
+        catalogStore.add(SignedEntry.unsigned(entries.stream()
+                .filter(signed -> !before.has(signed.entry()))
+                .flatMap(signed -> tombstoneIfDenied(signed.entry()))
+                .toList()));
         Catalog after = catalogStore.catalog();
         if (after != before) {
             answers.plans()
@@ -85,6 +91,20 @@ public final class CatalogWriter {
                             Catalog.livePartsOf(after.removedSince(before)),
                             Catalog.livePartsOf(after.addedSince(before)),
                             unaskedBefore());
+        }
+    }
+
+    private Stream<QueryDefinition> tombstoneIfDenied(Catalog.Entry entry) {
+        return entry instanceof QueryDefinition query && !query.deleted() && denied.contains(query)
+                ? Stream.of(query.tombstone(query.name(), query.createdAt()))
+                : Stream.empty();
+    }
+
+    /** A DELETE is told that there is no such query. It is carried out after all if a removed hub brings one back. */
+    void noteDenial(String name, OptionalLong id) {
+        if (links.sites().fleet().hasRemovedAnyHub() && !name.startsWith("~")) {
+            denied.add(
+                    name, id, Math.min(time(), links.membership().diskLosses().atEitherHub()));
         }
     }
 

@@ -79,6 +79,9 @@ public final class QueryDeleter {
         NameIndex names = catalogStore.names();
         QueryDefinition target = targetOf(name, id);
         if (target == null) {
+            if (id.isPresent() || names.deletedAs(name).isEmpty()) {
+                writer.noteDenial(name, id);
+            }
             // An earlier try may have deleted it here alone, and "unknown" would then end the client's tries too soon.
             return confirm(names.deletedAs(name), DeletionResult.UNKNOWN, now);
         }

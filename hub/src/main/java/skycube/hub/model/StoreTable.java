@@ -12,6 +12,7 @@ public enum StoreTable {
     DELETED_IDS('Q'),
     CATALOG_REPLIES('c'),
     NAMED_DELETIONS('d'),
+    DENIED_QUERIES('n'),
     VETTED_SITES('V'),
 
     // The totals of windows that are not final, and how far each site has reported.

@@ -314,6 +314,27 @@ class QueryNamesTest {
     }
 
     @Test
+    void aHubThatIsAddedAgainBringsBackItsQueriesButNoneThatWasCalledUnknown() {
+        hubs.cut(WEST, "east", "s0", "s2");
+        hubs.cut(EAST, "s1");
+        hubs.run(10);
+        hubs.put(WEST, "q", FIRST);
+        hubs.put(WEST, "other", SECOND);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(15), now));
+        assertThat(delete(EAST, "q")).isEqualTo(UNKNOWN);
+
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(hubs.world().layout());
+        hubs.machine(EAST).start();
+        hubs.run(20);
+        hubs.reconnect(WEST);
+
+        assertBothList("other " + SECOND);
+    }
+
+    @Test
     void aWrittenOffSiteIsNotAQuerysSecondMachine() {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s0", TwoHubs.at(15), now));
         hubs.cut(EAST, "west", "s1", "s2");
