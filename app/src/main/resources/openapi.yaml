@@ -297,7 +297,9 @@ paths:
                   no_room: {type: [string, "null"], description: "Why the catalog would refuse it as a new query, if it would."}
                   columns: {$ref: "#/components/schemas/Names"}
                   group_columns: {$ref: "#/components/schemas/Names"}
-                  where: {type: [string, "null"], description: "The condition on the records, if the query reads them once."}
+                  where: {type: [string, "null"], description: "A condition that all the records which the query reads pass."}
+                  where_is_whole: {type: boolean, description: "False if the query has further conditions, as in a join."}
+                  group_expressions: {type: object, additionalProperties: {type: string}, description: "By group column that shows no dimension, its SQL over a record."}
                   dimensions: {type: object, additionalProperties: {type: string}, description: "By group column, the dimension that it shows."}
                   sites: {$ref: "#/components/schemas/Names"}
                   shared_with: {$ref: "#/components/schemas/Names"}

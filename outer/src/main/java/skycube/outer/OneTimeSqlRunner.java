@@ -13,6 +13,7 @@ import skycube.duckdb.TypedColumn;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.RecordConditions;
 import skycube.outer.cut.TableCatalog;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
@@ -58,6 +59,17 @@ public final class OneTimeSqlRunner {
                 ? CutQuery.of(plan.get())
                 : cut(question, endOf(question), isAbandoned).cut();
         return scope.restrict(cut, schema);
+    }
+
+    /** Which records lie behind the rows of a question that {@link #describe} takes. */
+    public RecordConditions conditionsOf(OneTimeQuestion question) throws InterruptedException {
+        Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
+        if (plan.isPresent()) {
+            return RecordConditions.of(plan.get());
+        }
+        try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+            return QueryCutter.conditionsOf(session, schema, catalog, question.sql(), endOf(question));
+        }
     }
 
     /** @param isAbandoned any thread may test it. Once it holds, the work is stopped */

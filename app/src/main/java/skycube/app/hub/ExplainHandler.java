@@ -6,10 +6,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
@@ -19,11 +17,9 @@ import skycube.hub.model.QueryExplanation;
 import skycube.hub.model.QueryRequest;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
-import skycube.outer.SiteDialectCheck;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.RecordConditions;
 import skycube.outer.hub.StandingAnswerService;
-import skycube.sql.Plan;
-import skycube.sql.RowLevelAccessFilter;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
 record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers queries) {
@@ -34,18 +30,24 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
         QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
         ReaderScope scope = call.scope();
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
+        var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
+        ObjectNode reply;
         if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
-            var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
-            call.reply(200, json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty()));
+            reply = json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty());
         } else {
             StandingAnswerService.Prepared prepared = queries.prepare(written, scope);
-            call.reply(
-                    200,
-                    json(
-                            scope,
-                            prepared.cut(),
-                            hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored())))));
+            reply = json(
+                    scope,
+                    prepared.cut(),
+                    hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored()))));
         }
+        RecordConditions conditions = sql.oneTime(scope).conditionsOf(question);
+        call.reply(
+                200,
+                reply.put("where", conditions.where().orElse(null))
+                        .put("where_is_whole", conditions.isWhole())
+                        .putPOJO("dimensions", conditions.dimensions())
+                        .putPOJO("group_expressions", conditions.groupExpressions()));
     }
 
     /** The members for the whole query are those of its only part, or those of all its parts together. */
@@ -56,7 +58,6 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                 .allMatch(
                         part -> part.bytesPerMinute() > 0 || !part.sharedWith().isEmpty());
         Long cost = parts.stream().mapToLong(QueryExplanation::bytesPerMinute).sum();
-        Optional<Plan> only = onlyPartOf(cut);
         ObjectNode reply = Json.object()
                 .put("view", parts.stream().map(QueryExplanation::view).collect(joining("; ")))
                 .put("view_bytes_per_minute", isMeasured ? cost : null)
@@ -73,12 +74,6 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                                 .distinct()
                                 .toList())
                 .putPOJO("shared_with", visibleSharers(parts, scope))
-                .put(
-                        "where",
-                        only.map(Plan::sql)
-                                .flatMap(RowLevelAccessFilter::whereOf)
-                                .orElse(null))
-                .putPOJO("dimensions", only.map(part -> dimensionsOf(cut, part)).orElse(Map.of()))
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
 
@@ -103,22 +98,5 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                     .put("view", parts.get(part).view())
                     .putPOJO("sites", parts.get(part).sites());
         }
-    }
-
-    /** Empty unless the query reads the records once, in words that a user could write into another query. */
-    private Optional<Plan> onlyPartOf(CutQuery cut) {
-        return cut.parts().size() == 1
-                ? SiteDialectCheck.planOf(
-                        hubCaller.ask((hub, _) -> hub.fleet().schema()),
-                        cut.parts().getFirst())
-                : Optional.empty();
-    }
-
-    /** Outer SQL may give a part's key any name, so there a column is taken to show the dimension of its own name. */
-    private static Map<String, String> dimensionsOf(CutQuery cut, Plan part) {
-        var dimensions = new TreeMap<String, String>();
-        part.keyColumns()
-                .forEach((name, column) -> dimensions.put(cut.hasOuter() ? column.name() : name, column.name()));
-        return dimensions;
     }
 }

@@ -101,14 +101,29 @@ public final class QueryCutter {
         return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
     }
 
+    /** @param sql a query that can be cut. Its {@code now()} stands for that time */
+    public static RecordConditions conditionsOf(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, long now) {
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.of(now));
+        JsonNode query = cutter.prepare(sql);
+        return new RecordConditionsFinder(cutter.syntax, cutter.columns, cutter.analyzer)
+                .find(query, cutter.describe(sql));
+    }
+
+    /** Returns the query's normalized tree, and declares its tables. */
+    private JsonNode prepare(String sql) {
+        JsonNode query = normalizer.normalize(CallArguments.spelledOut(syntax.parse(sql)));
+        createEmptyTables();
+        return query;
+    }
+
     private Result cut(String sql, Predicate<List<View>> hasRoom) {
         try {
             if (sql.length() > MAX_CHARACTERS || sql.indexOf('\0') >= 0) {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            JsonNode query = normalizer.normalize(CallArguments.spelledOut(syntax.parse(sql)));
-            createEmptyTables();
+            JsonNode query = prepare(sql);
             List<String> names = describe(sql);
             CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
             return new Result(
