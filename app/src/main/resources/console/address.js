@@ -1,33 +1,51 @@
 // The page's address names what is on show, so that it can be sent to a colleague, reloaded, and gone back to.
 
-/** @typedef {{query: string, sort?: string, descending?: boolean, search?: string}} Address */
-
-/** @returns {Address | undefined} */
-export function readAddress() {
-  const link = new URLSearchParams(location.hash.slice(1));
-  const [query, sort, search] = ['query', 'sort', 'search'].map(name => link.get(name));
-  return query === null ? undefined : {query, ...sort !== null && {sort, descending: link.get('order') === 'desc'}, search: search ?? ''};
-}
-
 /**
- * Another query is a step that Back undoes. Another order or search of the same one is not.
- *
- * @param {Address} address
+ * @typedef {object} Address
+ * @property {string} [query] a standing query's name
+ * @property {{sql: string, from?: number, to: number}} [question] a one-time question in its place
+ * @property {string} [sort]
+ * @property {boolean} [descending]
+ * @property {string} [search]
+ * @property {string} [column] the one that is charted
+ * @property {string[]} [series] the keys of the rows that are charted
+ * @property {number} [pinned] the start of the window on show
+ * @property {Record<string, string>} [group] the labels of the alert that led here
  */
-export function writeAddress({query, sort, descending, search}) {
-  const link = new URLSearchParams({query, ...sort && {sort, order: descending ? 'desc' : 'asc'}, ...search && {search}});
-  const isStep = readInvestigation() || (readAddress()?.query ?? query) !== query;
-  history[isStep ? 'pushState' : 'replaceState'](null, '', `#${link}`);
-}
 
-/** @returns {Partial<import('./investigation.js').Investigation> | undefined} */
-export function readInvestigation() {
+const addressParts = () => new URLSearchParams(location.hash.slice(1));
+
+/** A part that is absent, or was broken on its way, is undefined. */
+function jsonPart(/** @type {string} */ name) {
   try {
-    return JSON.parse(new URLSearchParams(location.hash.slice(1)).get('records') ?? '');
+    return JSON.parse(addressParts().get(name) ?? '');
   } catch {
     return undefined;
   }
 }
+
+/** @returns {Address | undefined} */
+export function readAddress() {
+  const [query, sort, order, search, column] = ['query', 'sort', 'order', 'search', 'column'].map(name => addressParts().get(name) ?? undefined);
+  const [question, series, pinned, group] = ['question', 'series', 'window', 'group'].map(jsonPart);
+  return query === undefined && !question ? undefined : {query, question, sort, descending: order === 'desc', search, column, series, pinned, group};
+}
+
+/**
+ * Another query or question is a step that Back undoes. Another look at the same one is not.
+ *
+ * @param {Address} address
+ */
+export function writeAddress({query, question, sort, descending, search, column, series, pinned, group}) {
+  const link = new URLSearchParams({...query && {query}, ...sort && {sort, order: descending ? 'desc' : 'asc'}, ...search && {search}, ...column && {column}});
+  Object.entries({question, series, window: pinned, group}).forEach(([name, part]) => part && link.set(name, JSON.stringify(part)));
+  const before = readAddress();
+  const isStep = readInvestigation() || (before && (before.query !== query || before.question?.sql !== question?.sql));
+  history[isStep ? 'pushState' : 'replaceState'](null, '', `#${link}`);
+}
+
+/** @returns {Partial<import('./investigation.js').Investigation> | undefined} */
+export const readInvestigation = () => jsonPart('records');
 
 /**
  * Each choice is a step that Back undoes.

@@ -1,7 +1,7 @@
 // The hub's alerts, the firing ones first. Each leads to its rule's answer.
 
 import {call} from './api.js';
-import {byId, hasSelectedText, html, pressed, show} from './dom.js';
+import {byId, hasSelectedText, html, isPressed, pressed, show} from './dom.js';
 import {counted, duration, value} from './format.js';
 
 /** @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: 'firing' | 'pending' | 'undecided', since: number}} Alert */
@@ -10,6 +10,7 @@ import {counted, duration, value} from './format.js';
 /** @typedef {(labels: Record<string, string>) => void} Opener */
 
 const SHOWN = 100;
+const PATIENCE_MILLIS = 4_000;
 const TONES = {firing: 'missing', pending: 'degraded', undecided: 'retired'};
 const MEANINGS = {
   firing: 'It has fired, and stays until a complete window is without its row.',
@@ -23,7 +24,8 @@ const MEANINGS = {
  */
 export async function showAlerts({time, alertmanagers}, onOpen) {
   /** @type {{alerts: Alert[], rules: Counts[], more: number}} */
-  const {alerts, rules, more} = await call('GET', `/v1/alerts?limit=${SHOWN}`);
+  const {alerts, rules, more} = await call('GET', `/v1/alerts?limit=${SHOWN}`, undefined, PATIENCE_MILLIS);
+  byId('alerts-stale').hidden = true;
   const total = (/** @type {Alert['state']} */ state) => rules.reduce((sum, rule) => sum + rule[state], 0);
   const failing = alertmanagers.filter(receiver => receiver.failure);
   byId('alerts-card').hidden = rules.length === 0 && failing.length === 0;
@@ -32,7 +34,14 @@ export async function showAlerts({time, alertmanagers}, onOpen) {
     more > 0 && ` · ${counted(more, 'more row is', 'more rows are')} true beyond the rules’ caps`,
     alertmanagers.length === 0 && ' · nobody is paged, since the topology names no Alertmanager');
   show('alerts-trouble', failing.map(({url, failure}) => html('p', {}, `The Alertmanager at ${url} does not take this hub’s alerts: ${failure}`)));
-  if (!hasSelectedText('alerts')) show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
+  if (hasSelectedText('alerts') || isPressed('alerts')) return;
+  show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
+}
+
+/** @param {Error} trouble why the list could not be fetched */
+export function markAlertsStale(trouble) {
+  show('alerts-stale', `stale: ${trouble.message}`);
+  byId('alerts-card').hidden = byId('alerts-stale').hidden = false;
 }
 
 /**

@@ -3,14 +3,16 @@
 import {writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
-import {byId, hasSelectedText, html, show, showCard} from './dom.js';
+import {ChartedRows} from './charted.js';
+import {byId, hasSelectedText, html, isPressed, show, showCard} from './dom.js';
 import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
-import {filtersOf, investigate} from './records.js';
-import {firstSelection, pageParameters, sortedBy} from './selection.js';
+import {investigateAnswer} from './records.js';
+import {PAGE_ROWS, firstSelection, isTime, pageParameters, sortedBy} from './selection.js';
 import {drawAnswer, largestFirst} from './table.js';
 
 const WINDOWS = 30;
 const SERIES = 5;
+const LAST_MINUTE_MILLIS = 60_000;
 const RETRY_MILLIS = 1_000;
 const REDRAW_MILLIS = 200;
 const SEARCH_AFTER_MILLIS = 300;
@@ -24,7 +26,7 @@ export const shownQuery = () => byId('answer').hidden ? undefined : view?.query;
 
 export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
 
-/** @param chosen what the address or an alert has chosen of the selection */
+/** @param chosen what the address or an alert has chosen of it */
 export function followQuery(query, now, chosen = {}) {
   const slide = millisOf(query.slide);
   begin(query.name, query.sql, {query, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide),
@@ -32,10 +34,10 @@ export function followQuery(query, now, chosen = {}) {
   updateCost(query);
 }
 
-/** @param question the body of `POST /v1/sql` */
-export function showLookBack(question, plan) {
-  begin('The last minute', question.sql, {question, plan, waiting: 'Asking the sites…'});
-  show('answer-about', 'asked once of the sites’ cubes');
+/** @param question the body of `POST /v1/sql`. Without `from`, it is about the time that its SQL sets, or else its last minute */
+export function showLookBack(question, plan, chosen = {}) {
+  begin('Asked once', question.sql, {question, plan, chosen, waiting: 'Asking the sites…'});
+  show('answer-about', 'It counts only the records of the span below. A lower limit on ts in WHERE sets where that begins.');
 }
 
 export function showNoSuchQuery(name) {
@@ -62,11 +64,12 @@ function begin(name, sql, facts) {
   showCard('answer');
   view?.ending.abort();
   clearTimeout(searching);
-  view = {sql, ...facts, keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
+  const {column, series, pinned, group} = facts.chosen;
+  view = {sql, ...facts, column, series, pinned, group, keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
-  byId('search').value = view.chosen?.search ?? '';
+  byId('search').value = view.chosen.search ?? '';
   load(undefined);
 }
 
@@ -74,7 +77,8 @@ function begin(name, sql, facts) {
 function load(selection) {
   view.ending?.abort();
   endPause();
-  view = {...view, selection, answers: new Map(), offset: 0, page: undefined, isFetching: false, trouble: undefined, ending: new AbortController()};
+  const mine = view = {...view, selection, answers: new Map(), paging: undefined, trouble: undefined, ending: new AbortController()};
+  mine.charted = new ChartedRows(mine.keyOf, (answer, search) => fetchWindow({...mine, selection: {search}}, answer), redraw);
   byId('rows').scrollTop = 0;
   redraw();
   keepLoaded(view);
@@ -87,12 +91,26 @@ async function keepLoaded(mine) {
       mine.keys = mine.plan.group_columns;
       if (mine !== view) return;
       mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);
-      if (mine.query) writeAddress({query: mine.query.name, ...mine.selection});
-      return mine.query ? await follow(mine) : keep(mine, await fetchPage(mine, 0));
+      remember();
+      return mine.query ? await follow(mine) : keep(mine, await askOnce(mine));
     } catch (trouble) {
       if (mine === view && !await recoverFrom(trouble, mine)) return;
     }
   }
+}
+
+function remember() {
+  if (view.selection) writeAddress({...view, ...view.selection, query: view.query?.name});
+}
+
+/** The hub refuses a question without `from` unless its SQL says where it begins. Any other fault is found again by the second request. */
+async function askOnce(mine) {
+  const ask = () => call('POST', `/v1/sql?${pageParameters(mine.selection, 0)}`, mine.question);
+  return ask().catch(trouble => {
+    if (trouble.status !== 400 || mine.question.from !== undefined) throw trouble;
+    mine.question = {...mine.question, from: mine.question.to - LAST_MINUTE_MILLIS};
+    return ask();
+  });
 }
 
 /** Returns whether it is worth trying again. */
@@ -100,7 +118,7 @@ async function recoverFrom(trouble, mine) {
   const isRemoved = mine.query && trouble.status === 404 && await call('GET', queryPath(mine.query.name))
     .then(holder => holder.id !== mine.query.id, refusal => refusal.status === 404);
   const tryAgain = mine.query && !isRemoved;
-  if (isRemoved) Object.assign(mine, {isRemoved, answers: new Map()});
+  if (isRemoved) Object.assign(mine, {isRemoved, answers: new Map(), paging: undefined});
   mine.trouble = isRemoved ? 'this query was removed' : tryAgain ? `stale: ${trouble.message}` : trouble.message;
   mine.waiting = tryAgain ? mine.waiting : '';
   redraw();
@@ -111,17 +129,32 @@ async function recoverFrom(trouble, mine) {
 /** After a break, each open window is first fetched `after` what was shown, in case the hub has lost its disk. */
 async function follow(mine) {
   const open = windowsOf(mine).filter(answer => !answer.final);
-  for (const answer of open) keep(mine, await fetchPage(mine, 0, answer));
-  const from = (open[0] ?? windowsOf(mine).at(-1))?.window.start ?? mine.earliest;
-  await stream(`${pathOf(mine, '/stream', 0)}&from=${from}`, mine.ending.signal, answer => keep(mine, answer));
+  for (const answer of open) keep(mine, await fetchWindow(mine, answer));
+  const from = Math.max(mine.earliest, (open[0] ?? windowsOf(mine).findLast(answer => answer.window.start !== mine.pinned))?.window.start ?? 0);
+  if (mine.pinned && !mine.answers.has(mine.pinned)) await fetchPinned(mine);
+  const oldest = mine.answers.get(mine.pinned)?.final === false ? Math.min(from, mine.pinned) : from;
+  await stream(`${pathOf(mine, '/stream')}&${pageParameters(mine.selection, 0)}&from=${oldest}`, mine.ending.signal, answer => keep(mine, answer));
+}
+
+/** An address may name a window that is older than those of the chart, or has expired. */
+async function fetchPinned(mine) {
+  try {
+    keep(mine, await call('GET', `${pathOf(mine, `/windows/${Number(mine.pinned)}`)}&${pageParameters(mine.selection, 0)}`));
+  } catch (trouble) {
+    if (![400, 404, 410].includes(trouble.status)) throw trouble;
+    mine.waiting = `That window cannot be shown: ${trouble.message}`;
+  }
 }
 
 /** Without the id, a query that takes over the name would be shown as this one. */
-const pathOf = ({query, selection}, below, offset) => `${queryPath(query.name)}${below}?id=${query.id}&${pageParameters(selection, offset)}`;
+const pathOf = ({query}, below) => `${queryPath(query.name)}${below}?id=${query.id}`;
 
-const fetchPage = (mine, offset, shown) => mine.query
-  ? call('GET', `${pathOf(mine, `/windows/${shown.window.start}`, offset)}&after=${encodeURIComponent(shown.revision)}`)
-  : call('POST', `/v1/sql?${pageParameters(mine.selection, offset)}`, mine.question);
+const fetchRows = (mine, {window}, parameters) => mine.query
+  ? call('GET', `${pathOf(mine, `/windows/${window.start}`)}&${parameters}`) : call('POST', `/v1/sql?${parameters}`, mine.question);
+
+/** The rows are of that answer's revision, or of a newer one. */
+const fetchWindow = (mine, answer, offset = 0) =>
+  fetchRows(mine, answer, pageParameters(mine.selection, offset) + (mine.query ? `&after=${encodeURIComponent(answer.revision)}` : ''));
 
 function keep(mine, answer) {
   if (!mine.answers.get(answer.window.start)?.final) mine.answers.set(answer.window.start, answer);
@@ -131,27 +164,37 @@ function keep(mine, answer) {
   redraw();
 }
 
-/** A later page comes with its own coverage, which is shown with it. It is fetched again when its window is revised. */
-function laterPage(mine, shown) {
-  const {offset} = mine;
-  const wanted = `${shown.window.start} ${offset} ${shown.revision}`;
-  if (mine.page?.wanted !== wanted && !mine.isFetching) {
-    mine.isFetching = true;
-    fetchPage(mine, offset, shown).then(answer => Object.assign(mine, {page: {wanted, offset, answer}, trouble: undefined}), trouble => {
+/**
+ * Later pages follow the first one's cursor, so that all are of one revision and each row comes once. If the hub has let go of that
+ * revision, the page is taken from a newer one, and says so.
+ */
+async function turnPage(mine, shown, offset) {
+  const cursors = [...mine.paging?.cursors ?? [], shown.cursor].slice(0, offset / PAGE_ROWS);
+  /** @type {{offset: number, cursors: string[], answer?: any, trouble?: string}} */
+  const paging = {offset, cursors, trouble: mine.paging?.trouble};
+  byId('rows').scrollTop = 0;
+  choose({paging: offset > 0 ? paging : undefined, pinned: mine.query && shown.window.start});
+  while (mine === view && mine.paging === paging && !paging.answer) {
+    try {
+      paging.answer = await fetchRows(mine, shown, new URLSearchParams({limit: String(PAGE_ROWS), cursor: cursors.at(-1)})).catch(trouble => {
+        if (trouble.status !== 410) throw trouble;
+        paging.trouble = 'revised since the first page, so pages may repeat or skip rows';
+        return fetchWindow(mine, shown, offset);
+      });
+      mine.trouble = undefined;
+    } catch (trouble) {
       mine.trouble = `stale: ${trouble.message}`;
-      return pause(RETRY_MILLIS);
-    }).finally(() => {
-      mine.isFetching = false;
-      redraw();
-    });
+      await pause(RETRY_MILLIS);
+    }
+    redraw();
   }
-  return mine.page?.offset === offset && mine.page.answer.window.start === shown.window.start ? mine.page.answer : undefined;
 }
 
 const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.start - b.window.start);
 
 function choose(choices) {
   Object.assign(view, choices);
+  remember();
   endPause();
   redraw();
 }
@@ -173,29 +216,31 @@ function redraw() {
 function draw() {
   byId('paused').hidden = !hasSelectedText('answer');
   if (byId('answer').hidden || !byId('paused').hidden) return;
+  if (isPressed('rows')) return redraw();
   const windows = windowsOf(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
-  const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
-  const values = shown?.columns.filter(column => !view.keys.includes(column) && shown.rows.every(row => row[column] === null || isNumber(row[column]))) ?? [];
-  if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column}, column)));
+  const shown = view.pinned ? view.answers.get(view.pinned) : windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
+  const values = shown?.columns.filter(column =>
+    !view.keys.includes(column) && !isTime(view.plan, column) && shown.rows.every(row => row[column] === null || isNumber(row[column]))) ?? [];
+  if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column, ...column === view.column && {selected: ''}}, column)));
   const series = view.series ?? leadingSeries(shown?.rows.length > 0 ? shown : windows.findLast(answer => answer.rows.length > 0), values);
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
-  byId('newest').hidden = !view.answers.has(view.pinned);
+  byId('newest').hidden = !view.pinned;
   byId('history').hidden = !view.query || values.length === 0;
   byId('search').hidden = Boolean(view.isRemoved);
   byId('trace').hidden = !view.plan;
   byId('remove').hidden = !view.query || view.isRemoved;
   if (!byId('history').hidden) {
-    drawChart({windows: windows.slice(-WINDOWS), shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
-      onWindow: pinned => choose({pinned, offset: 0})});
+    const slide = millisOf(view.query.slide);
+    const latest = windows.filter(answer => answer.window.start > windows.at(-1).window.start - WINDOWS * slide);
+    drawChart({windows: view.charted.addedTo(latest, view.series ?? []), shownStart: shown.window.start, series, keyOf: view.keyOf,
+      column: byId('charted').value, slide, onWindow: pinned => choose({pinned, paging: undefined})});
   }
-  drawAnswer(shown && view.offset > 0 ? laterPage(view, shown) : shown, {...view, series: view.query ? series : [], onRow: toggle,
+  const page = view.paging ? view.paging.answer : shown;
+  drawAnswer(page, {...view, series: view.query ? series : [], onRow: toggle, offset: view.paging?.offset, trouble: view.trouble ?? view.paging?.trouble,
     waiting: shown ? 'Fetching that page…' : view.waiting,
     onColumn: column => select(sortedBy(view.selection, column, view.keys.includes(column))),
-    onOffset: offset => {
-      byId('rows').scrollTop = 0;
-      choose({offset, pinned: view.query && shown.window.start});
-    }});
+    onOffset: offset => turnPage(view, page, offset)});
 }
 
 /** The chart shows the first rows of the table, or in the query's own order those with the largest first value. */
@@ -205,16 +250,17 @@ function leadingSeries(answer, values) {
 }
 
 byId('trace').onclick = () => {
-  const pinned = view.answers.get(view.pinned)?.window;
+  const answer = view.query ? view.answers.get(view.pinned) : windowsOf(view)[0];
+  const rows = (answer ? [answer] : windowsOf(view)).flatMap(each => each.rows);
   leaveAnswer();
-  investigate({where: view.plan.where ?? '', filters: filtersOf(view.chosen?.group ?? {}, view.plan.dimensions), ...pinned && {from: pinned.start, to: pinned.end}});
+  investigateAnswer(view.plan, {group: view.group, search: view.selection?.search ?? '', rows}, answer?.window);
 };
-byId('charted').onchange = draw;
-byId('newest').onclick = () => choose({pinned: undefined, offset: 0});
+byId('charted').onchange = () => choose({column: byId('charted').value});
+byId('newest').onclick = () => choose({pinned: undefined, paging: undefined});
 byId('search').oninput = () => {
   clearTimeout(searching);
-  const search = byId('search').value;
-  view.chosen = {...view.chosen, search, group: undefined};
+  const search = byId('search').value.trim();
+  Object.assign(view, {chosen: {...view.chosen, search}, group: undefined});
   searching = setTimeout(() => select(view.selection && {...view.selection, search}), SEARCH_AFTER_MILLIS);
 };
 byId('remove').onclick = () => {

@@ -2,8 +2,8 @@
 // or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
 
 import {byId, classes, html, pressed, show, svg} from './dom.js';
-import {clock, compact, day, isNumber, range, value as text} from './format.js';
-import {stateOf} from './table.js';
+import {clock, compact, day, isNumber, range, unrounded, value as text} from './format.js';
+import {gapsOf, stateOf} from './table.js';
 
 const HEIGHT = 230;
 const [LEFT, RIGHT, TOP, BOTTOM] = [56, 28, 8, 30];
@@ -12,8 +12,9 @@ const LABEL_WIDTH = 90;
 const STRIP_HEIGHT = 4;
 
 /** @param {any} chart its `prefix` begins the ids of its elements. It has `onWindow` for a press on one window, or `onSpan` for a drag over some */
-export function drawChart({prefix = '', windows, shown, series, keyOf, column, slide, tickText = compact, onWindow, onSpan}) {
+export function drawChart({prefix = '', windows, shownStart, series, keyOf, column, slide, tickText = compact, onWindow, onSpan}) {
   const width = byId(`${prefix}chart`).clientWidth;
+  const shown = windows.find(answer => answer.window.start === shownStart);
   const first = windows[0].window.start;
   const slots = Math.max(MIN_SLOTS, (windows.at(-1).window.start - first) / slide + 1);
   const slotWidth = (width - LEFT - RIGHT) / slots;
@@ -23,7 +24,7 @@ export function drawChart({prefix = '', windows, shown, series, keyOf, column, s
   const labelEvery = Math.ceil(LABEL_WIDTH / slotWidth);
   const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
   const mayHideRows = answer =>
-    answer.rows.length < answer.row_count && points.filter(point => point.answer === answer).length < series.length;
+    (answer.unlisted || answer.rows.length < answer.row_count) && points.filter(point => point.answer === answer).length < series.length;
   const choosing = onSpan ? dragging(slide, onSpan) : start => pressed(() => onWindow(start));
   const showLegend = answer => show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key),
     points.filter(point => point.answer === answer && point.index === index).map(point => html('b', {}, ` ${amountOf(point)}`)))),
@@ -33,7 +34,7 @@ export function drawChart({prefix = '', windows, shown, series, keyOf, column, s
     mouseenter: () => showLegend(answer), focus: () => showLegend(answer), mouseleave: () => showLegend(undefined),
   });
   show(`${prefix}gaps`, windows.some(mayHideRows)
-    && 'A gap is not a zero: the row may lie beyond the first page of that window. Search for it to see it in every window.');
+    && 'A gap is not a zero: the row may lie beyond the first page of that window, or the sites have yet to name it.');
   showLegend(undefined);
   show(`${prefix}chart`, svg('svg', {width, height: HEIGHT, role: 'group', 'aria-label': `${column} by window`, keydown: moveByArrow},
     scale.ticks.map(tick => gridLine(tickText(tick), scale.y(tick), width)),
@@ -60,9 +61,9 @@ function moveByArrow({key, target, currentTarget: chart}) {
 
 const finite = end => Number.isFinite(end) ? end : null;
 
-const amountOf = ({value, low, high}) => low < high ? range([finite(low), finite(high)]) : text(value);
+const amountOf = ({value, low, high}, digits = text) => low < high ? range([finite(low), finite(high)]) : digits(value);
 
-const readout = (point, series) => `\n${nameOf(series[point.index])}: ${amountOf(point)}`;
+const readout = (point, series) => `\n${nameOf(series[point.index])}: ${amountOf(point, unrounded)}`;
 
 /** A series is known by the JSON of its group columns' values. */
 const nameOf = key => text([JSON.parse(key)].flat().join(' ')) || 'all records';
@@ -96,11 +97,13 @@ const gridLine = (label, y, width) => [
 ];
 
 function slot(answer, x, width, isShown, interaction, readouts) {
-  const about = `${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`;
+  const gaps = gapsOf(answer).map(([reason, names]) => ` · ${reason}: ${names.join(', ')}`);
+  const about = [`${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`.trim(), gaps, answer.isCut && ' · the span has only a part of this step'];
+  const tone = gaps.length > 0 ? 'missing' : stateOf(answer);
   return [
-    svg('rect', {class: classes('window', stateOf(answer), isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
+    svg('rect', {class: classes('window', tone, isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
       ...interaction}, svg('title', {}, about, readouts)),
-    svg('rect', {class: `strip ${stateOf(answer)}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
+    svg('rect', {class: `strip ${tone}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
   ];
 }
 

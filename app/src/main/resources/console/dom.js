@@ -34,6 +34,9 @@ export const pressed = action => ({
 /** A redraw would take the selection away before it could be copied. */
 export const hasSelectedText = (/** @type {string} */ id) => getSelection()?.type === 'Range' && byId(id).contains(getSelection()?.anchorNode);
 
+/** A redraw would also swallow the click or the drag that a press has begun. */
+export const isPressed = (/** @type {string} */ id) => byId(id).matches(':active');
+
 export const classes = (...names) => names.filter(Boolean).join(' ');
 
 function fill(element, attributes, children) {

@@ -2,10 +2,11 @@
 
 import {call, queryPath} from './api.js';
 import {byId, html, show} from './dom.js';
+import {bringBackDraft, replaceDraft, restoreDraft} from './draft.js';
 import {bytes, counted} from './format.js';
 
 const CHECK_AFTER_MILLIS = 250;
-/** The last minute ends this long ago, since healthy sites have sealed that much. */
+/** A question's span ends this long ago, since healthy sites have sealed that much. */
 const SEALED_MILLIS = 10_000;
 const SLICE_MILLIS = 5_000;
 const NAMES_SHOWN = 3;
@@ -31,10 +32,16 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   const fitting = examples(table).filter(([, needs]) => needs.every(column => columns.includes(column)));
   show('examples', fitting.map(([name]) => html('option', {}, name)));
   byId('examples').onchange = () => {
-    [byId('name').value, , byId('sql').value] = fitting[byId('examples').selectedIndex];
+    const [name, , sql] = fitting[byId('examples').selectedIndex];
+    replaceDraft(name, sql);
     onEdit();
   };
-  byId('examples').onchange();
+  if (restoreDraft()) onEdit();
+  else byId('examples').onchange();
+  byId('bring-back').onclick = () => {
+    bringBackDraft();
+    onEdit();
+  };
   byId('sql').oninput = onEdit;
   byId('editor').onsubmit = event => {
     event.preventDefault();
@@ -44,7 +51,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
-    onLookBack({sql, from: to - 60_000, to}, await call('POST', '/v1/explain', {sql, once: true}));
+    onLookBack({sql, to}, await call('POST', '/v1/explain', {sql, once: true}));
   });
 }
 
@@ -53,7 +60,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
  * @param {string} sql
  */
 export function editSql(name, sql) {
-  [byId('name').value, byId('sql').value] = [name, sql];
+  replaceDraft(name, sql);
   onEdit();
   byId('name').focus();
 }
@@ -68,8 +75,10 @@ async function check() {
   const sql = text();
   const mine = newestCheck = Symbol();
   const verdict = await call('POST', '/v1/explain', {sql}).catch(trouble => trouble);
+  const isOnlyOnce = verdict.status === 400 && await call('POST', '/v1/explain', {sql, once: true}).then(() => true, () => false);
   if (sql !== text() || mine !== newestCheck) return;
-  if (verdict instanceof Error) showError(verdict);
+  if (isOnlyOnce) show('verdict', html('span', {class: 'quiet'}, `It can be tried once, but not added as a standing query: ${verdict.message}`));
+  else if (verdict instanceof Error) showError(verdict);
   else show('verdict', html('span', {class: 'quiet'}, cost(verdict)), (verdict.warnings ?? []).map(warning => html('span', {class: 'warning'}, ` ${warning}`)));
 }
 

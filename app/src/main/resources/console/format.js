@@ -2,7 +2,8 @@
 
 // Only a fraction is ever rounded. Zeros in place of a whole number's digits would pass for its value.
 const digits = roundingMode => new Intl.NumberFormat('en', {
-  maximumSignificantDigits: 5, maximumFractionDigits: 0, roundingPriority: 'morePrecision', roundingMode});
+  maximumSignificantDigits: 5, maximumFractionDigits: 2, roundingPriority: 'morePrecision', roundingMode});
+const allDigits = new Intl.NumberFormat('en', {maximumSignificantDigits: 21});
 const [nearest, down, up] = ['halfEven', 'floor', 'ceil'].map(digits);
 
 export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;
@@ -19,8 +20,12 @@ export function value(cell, rounding = nearest) {
     return cell.replace(/[\p{Cc}\p{Cf}]/gu, found => `\\u${Number(found.codePointAt(0)).toString(16).padStart(4, '0')}`);
   }
   if (!isNumber(cell)) return value(plain(cell));
-  return typeof cell === 'bigint' || Number.isInteger(cell) ? cell.toLocaleString('en') : rounding.format(cell);
+  if (typeof cell === 'bigint' || Number.isInteger(cell)) return cell.toLocaleString('en');
+  // 99.99978 must not pass for 100.
+  return rounding.format(cell).includes('.') ? rounding.format(cell) : allDigits.format(cell);
 }
+
+export const unrounded = cell => value(cell, allDigits);
 
 /** Rounded outwards, so that what is shown still holds. */
 export const range = ([low, high]) =>
@@ -61,7 +66,14 @@ export const day = millis => new Date(millis).toISOString().slice(0, 10);
 
 export const counted = (count, one, many = `${one}s`) => `${value(count)} ${count === 1 ? one : many}`;
 
-export const moment = millis => `${day(millis)} ${clock(millis)} UTC`;
+/** A time beyond the browser's calendar stays a number. */
+export const moment = millis => new Date(Number(millis)).toJSON()?.replace('T', ' ').replace(/(\.000)?Z/, ' UTC') ?? value(millis);
+
+/** Only a span that lies within today goes without its dates. */
+export function span({start, end}) {
+  const [first, last] = [day(start), day(end)];
+  return `${first === last && first === day(Date.now()) ? '' : `${first} `}${clock(start)} to ${first === last ? '' : `${last} `}${clock(end)}`;
+}
 
 const NAMES_SHOWN = 6;
 

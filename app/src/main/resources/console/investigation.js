@@ -1,7 +1,7 @@
 // What an operator has chosen in the view of the records, and the SQL that asks for it. Nothing here touches the page.
 
 /** @typedef {string | number | null} Value */
-/** @typedef {{column: string, value: Value, excludes?: boolean}} Filter */
+/** @typedef {{column: string, value: Value, excludes?: boolean} | {sql: string}} Filter */
 /** @typedef {{table: string, dimensions: Record<string, 'text' | 'integer'>, measures: string[]}} Schema as `/v1/status` gives it */
 /** @typedef {{name: string, label: string, sql: string, measure?: string}} Metric it has the unit of its `measure` */
 
@@ -11,6 +11,7 @@
  * @property {number} to
  * @property {string} where a condition in SQL, such as that of the rule whose alert led here, or ''
  * @property {Filter[]} filters
+ * @property {string[]} unfiltered what narrowed the answer that led here, and could not become a filter
  * @property {string} metric a {@link Metric}'s name
  * @property {string} by the dimension of the breakdown
  * @property {'' | 'all' | 'failing'} lines which log lines are listed
@@ -25,12 +26,17 @@ const STEP_SECONDS = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 1
 const FAILING = 'status >= 500';
 
 /** Names are always quoted, since a column may be called like a keyword. */
-const named = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
+export const named = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
+
+export const literal = (/** @type {string | number} */ value) => typeof value === 'string' ? `'${value.replaceAll("'", "''")}'` : Number(value);
 
 /** @param {Filter} filter */
-export function conditionOf({column, value, excludes}) {
+export function conditionOf(filter) {
+  if ('sql' in filter) return `(${filter.sql})`;
+  const {column, value, excludes} = filter;
   if (value === null) return `${named(column)} IS ${excludes ? 'NOT ' : ''}NULL`;
-  return `${named(column)} ${excludes ? '<>' : '='} ${typeof value === 'string' ? `'${value.replaceAll("'", "''")}'` : Number(value)}`;
+  // By itself, <> would leave out the records without a value as well.
+  return excludes ? `(${named(column)} <> ${literal(value)} OR ${named(column)} IS NULL)` : `${named(column)} = ${literal(value)}`;
 }
 
 export const hasFailures = (/** @type {Schema} */ schema) => schema.dimensions.status === 'integer';
@@ -52,19 +58,23 @@ export const metricsOf = schema => [
   ]),
 ];
 
-/** @param {{from: number, to: number}} span */
-export const stepMillis = ({from, to}) => 1e3 * (STEP_SECONDS.find(seconds => (to - from) / seconds <= MOST_STEPS * 1e3) ?? 86400);
+/**
+ * There is room for a part of one more step, which {@link spanBefore} adds.
+ *
+ * @param {{from: number, to: number}} span
+ */
+export const stepMillis = ({from, to}) => 1e3 * (STEP_SECONDS.find(seconds => (to - from) / seconds < (MOST_STEPS + 1) * 1e3) ?? 86400);
 
 /**
- * The chart's first and last steps must be whole, or they would look like dips.
+ * The span begins with a whole step, which old totals can answer. It ends with the newest records, even if that cuts its last step.
  *
  * @param {number} to
  * @param {number} millis
  */
 export function spanBefore(to, millis) {
   const step = stepMillis({from: to - millis, to});
-  const end = Math.floor(to / step) * step;
-  return {from: end - Math.ceil(millis / step) * step, to: end};
+  const end = Math.floor(to / SLICE_MILLIS) * SLICE_MILLIS;
+  return {from: Math.floor((end - millis) / step) * step, to: end};
 }
 
 /**

@@ -1,7 +1,7 @@
 // Signs in, and keeps the hub's status and its list of queries up to date.
 
 import {readAddress, readInvestigation} from './address.js';
-import {showAlerts} from './alerts.js';
+import {markAlertsStale, showAlerts} from './alerts.js';
 import {call, pause} from './api.js';
 import {byId, hasSelectedText, html, show} from './dom.js';
 import {openEditor} from './editor.js';
@@ -9,6 +9,7 @@ import {bytes, counted} from './format.js';
 import {costOf, followQuery, leaveAnswer, showLookBack, showNoSuchQuery, shownQuery, updateCost} from './answer.js';
 import {investigate, prepareRecords} from './records.js';
 import {findSites, showSites} from './sites.js';
+import {DIGEST} from './trace.js';
 
 const STATUS_EVERY_MILLIS = 1_000;
 /** A hub gives its status within a second, whatever else it is doing. */
@@ -67,7 +68,7 @@ async function refreshStatus() {
     const linked = readInvestigation();
     if (linked) investigate(linked);
   }
-  await Promise.all([showSites(status.sites), showAlerts(status, openAlert)]);
+  await Promise.all([showSites(status.sites), showAlerts(status, openAlert).catch(markAlertsStale)]);
 }
 
 /**
@@ -81,8 +82,7 @@ async function openAlert({alertname, ...labels}) {
   const query = queries.find(known => known.name === alertname);
   if (!query) return findSites(labels.site ?? '');
   const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
-  // A long value was cut, and ends in a digest.
-  select(query, {group: Object.fromEntries(group), search: group.map(([, text]) => text.replace(/…[0-9a-f]{16}$/, '')).toSorted((a, b) => b.length - a.length)[0]});
+  select(query, {group: Object.fromEntries(group), search: group.map(([, text]) => text.replace(DIGEST, '')).toSorted((a, b) => b.length - a.length)[0]});
 }
 
 function warn(text) {
@@ -97,6 +97,7 @@ async function refreshQueries() {
     const address = readAddress();
     const first = address ? queries.find(query => query.name === address.query) : queries[0];
     if (first) select(first, address);
+    else if (address?.question) showLookBack(address.question, undefined, address);
     else if (address) showNoSuchQuery(address.query);
   }
   listQueries();

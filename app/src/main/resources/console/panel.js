@@ -6,26 +6,35 @@ import {bytes, counted} from './format.js';
 import {coverage} from './table.js';
 
 /** @typedef {{sql: string, from: number, to: number}} Question */
-/** @typedef {{columns: string[], rows: Record<string, any>[], missing: string[], exact: boolean, final: boolean}} Answer */
+/**
+ * @typedef {{columns: string[], rows: Record<string, any>[], sites: Record<string, object>, missing: string[],
+ *   missing_because?: Record<string, string>, written_off?: string[], exact: boolean, final: boolean}} Answer
+ */
 
 const TIMEOUT = '20s';
 /** A hub's meters move in steps of 5 s. */
 const METERED_AFTER_MILLIS = 5_500;
 
 export class Panel {
-  /** The newest question, as JSON. The same is not asked twice, and the reply to an older one is dropped. */
-  #asked = '';
+  /**
+   * The newest request. The reply to an older one is dropped. Its `key` is its question as JSON, for as long as asking that again
+   * could bring nothing new: while it is under way, and once its answer is final.
+   *
+   * @type {{key?: string, answer?: Promise<Answer | undefined>} | undefined}
+   */
+  #request;
 
-  /** @type {Promise<Answer | undefined>} */
-  #answer = Promise.resolve(undefined);
-
-  /** @param {string} id that of its content. Its other elements' ids begin with it */
-  constructor(id) {
+  /**
+   * @param {string} id that of its content. Its other elements' ids begin with it
+   * @param {() => void} onRetry
+   */
+  constructor(id, onRetry) {
     this.id = id;
+    this.onRetry = onRetry;
   }
 
   clear() {
-    this.#asked = '';
+    this.#request = undefined;
     ['', '-state', '-sql', '-cost'].forEach(part => show(this.id + part));
   }
 
@@ -33,42 +42,59 @@ export class Panel {
    * The result is undefined if the question has failed, or another has replaced it.
    *
    * @param {Question} question
+   * @param {Answer} [basis] the answer whose rows the question was made from
    */
-  async ask(question) {
+  async ask(question, basis) {
     const key = JSON.stringify(question);
-    if (key !== this.#asked) {
+    if (key !== this.#request?.key) {
       this.clear();
-      this.#asked = key;
-      this.#answer = this.#fetch(question, () => key === this.#asked);
+      this.#request = {key};
+      this.#request.answer = this.#fetch(question);
     }
-    const answer = await this.#answer;
-    return key === this.#asked ? answer : undefined;
+    const mine = this.#request;
+    const own = await mine.answer;
+    if (!own?.final) mine.key = undefined;
+    if (!own || mine !== this.#request) return undefined;
+    const answer = basis ? withAbsencesOf(basis, own) : own;
+    show(`${this.id}-state`, coverage(answer), !answer.final && this.#retryButton());
+    return answer;
   }
 
   /**
    * @param {Question} question
-   * @param {() => boolean} isWanted
    * @returns {Promise<Answer | undefined>}
    */
-  async #fetch(question, isWanted) {
-    show(`${this.id}-sql`, question.sql);
-    show(`${this.id}-state`, html('span', {class: 'quiet'}, 'Asking the sites…'));
+  async #fetch(question) {
+    const mine = this.#request;
+    const showIfWanted = (/** @type {string} */ part, /** @type {any[]} */ ...children) => mine === this.#request && show(this.id + part, children);
+    showIfWanted('-sql', question.sql);
+    showIfWanted('-state', html('span', {class: 'quiet'}, 'Asking the sites…'));
     try {
       const answer = await call('POST', '/v1/sql?limit=1000', {...question, timeout: TIMEOUT});
-      if (isWanted()) {
-        show(`${this.id}-state`, coverage(answer));
-        show(`${this.id}-cost`, 'Measuring its cost…');
-        describeCost(question).then(words => isWanted() && show(`${this.id}-cost`, words));
-      }
+      showIfWanted('-cost', 'Measuring its cost…');
+      describeCost(question).then(words => showIfWanted('-cost', words));
       return answer;
     } catch (trouble) {
-      if (isWanted()) {
-        this.#asked = '';
-        show(`${this.id}-state`, html('span', {class: 'error'}, trouble.message));
-      }
+      showIfWanted('-state', html('span', {class: 'error'}, trouble.message), this.#retryButton());
       return undefined;
     }
   }
+
+  #retryButton() {
+    return html('button', {id: `${this.id}-retry`, click: this.onRetry}, 'Ask again');
+  }
+}
+
+/**
+ * A question for the groups of another answer rules out the sites that gave that answer no rows, so the hub does not name them.
+ *
+ * @type {(basis: Answer, answer: Answer) => Answer}
+ */
+function withAbsencesOf(basis, answer) {
+  const missing = [...new Set([...answer.missing, ...basis.missing.filter(site => !Object.hasOwn(answer.sites, site))])];
+  return {...answer, missing, final: answer.final && basis.final, sites: {...basis.sites, ...answer.sites},
+    missing_because: {...basis.missing_because, ...answer.missing_because},
+    written_off: [...new Set([...answer.written_off ?? [], ...basis.written_off ?? []])]};
 }
 
 /** @param {Question} question one that has just been answered */

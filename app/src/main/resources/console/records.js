@@ -7,7 +7,8 @@ import {editSql} from './editor.js';
 import {duration, moment, plain, value, withUnitOf} from './format.js';
 import {CHARTED, LISTED, SLICE_MILLIS, breakdownSql, chartSql, hasFailures, linesSql, metricOf, metricsOf, spanBefore, stepMillis} from './investigation.js';
 import {Panel} from './panel.js';
-import {table} from './table.js';
+import {isWhole, table} from './table.js';
+import {recordsBehind} from './trace.js';
 
 /** @import {Filter, Investigation, Schema, Value} from './investigation.js' */
 /** @import {Answer} from './panel.js' */
@@ -16,7 +17,7 @@ import {table} from './table.js';
 const SEALED_MILLIS = 5_000;
 const FIRST_MILLIS = 5 * 60_000;
 
-const [chart, breakdown, lines] = ['trend-chart', 'breakdown', 'lines'].map(id => new Panel(id));
+const [chart, breakdown, lines] = ['trend-chart', 'breakdown', 'lines'].map(id => new Panel(id, () => choose({})));
 
 /** @type {Schema} */
 let schema;
@@ -34,17 +35,13 @@ export function prepareRecords(known, clock) {
 }
 
 /**
- * A label that was cut for its length would match no record, so it gives no filter.
- *
- * @param {Record<string, string>} labels an alert's
- * @param {Record<string, string>} dimensions by the rule's columns, the dimension that each shows
- * @returns {Filter[]}
+ * @param {import('./selection.js').Plan} plan
+ * @param {Parameters<typeof recordsBehind>[2]} narrowing
+ * @param {{start: number, end: number}} [window]
  */
-export const filtersOf = (labels, dimensions) => Object.entries(dimensions).flatMap(([name, column]) => {
-  const text = labels[name.replace(/\W/g, '_')];
-  const isUsable = typeof text === 'string' && Object.hasOwn(schema.dimensions, column) && !/…[0-9a-f]{16}$/.test(text);
-  return isUsable ? [{column, value: valueOf(column, text)}] : [];
-});
+export function investigateAnswer(plan, narrowing, window) {
+  investigate({...recordsBehind(plan, schema, narrowing), ...window && {from: window.start, to: window.end}});
+}
 
 /** @type {(column: string, text: string) => Value} */
 const valueOf = (column, text) => schema.dimensions[column] === 'integer' ? Number(text) : text;
@@ -52,16 +49,18 @@ const valueOf = (column, text) => schema.dimensions[column] === 'integer' ? Numb
 /** @param {Partial<Investigation>} choices */
 export function investigate(choices) {
   // Any other first breakdown could send a flood's keys over the links before anybody has asked for them.
-  chosen = {...latest(FIRST_MILLIS), where: '', filters: [], metric: 'records', by: 'site', lines: ''};
+  chosen = {...latest(FIRST_MILLIS), where: '', filters: [], unfiltered: [], metric: 'records', by: 'site', lines: ''};
   showCard('records');
-  choose(choices);
+  choose({...chosen, ...choices});
 }
 
 const latest = (/** @type {number} */ millis) => spanBefore(hubTime() - SEALED_MILLIS, millis);
 
 /** @param {Partial<Investigation>} choices */
 function choose(choices) {
-  chosen = {...chosen, ...choices};
+  const span = choices.from === undefined ? typedSpan() : {from: choices.from, to: choices.to ?? chosen.to};
+  chosen = {...chosen, ...choices, ...span};
+  if (span) [byId('from').valueAsNumber, byId('to').valueAsNumber] = [span.from, span.to];
   writeInvestigation(chosen);
   drawControls();
   loadGroups(chosen);
@@ -72,14 +71,15 @@ function drawControls() {
   const chip = (/** @type {string} */ text, /** @type {Partial<Investigation>} */ without) =>
     html('button', {class: 'chip', title: 'Remove this filter', click: () => choose(without)}, `${value(text)} ✕`);
   show('filters', chosen.where && chip(chosen.where, {where: ''}), chosen.filters.map(filter =>
-    chip(`${filter.column} ${filter.excludes ? '≠' : '='} ${plain(filter.value)}`, {filters: chosen.filters.filter(other => other !== filter)})));
+    chip('sql' in filter ? filter.sql : `${filter.column} ${filter.excludes ? '≠' : '='} ${plain(filter.value)}`,
+      {filters: chosen.filters.filter(other => other !== filter)})));
+  show('unfiltered', chosen.unfiltered.length > 0 && `These may be more records than the answer had. No filter stands for ${value(chosen.unfiltered.join(', or for '))}.`);
   show('metric', metricsOf(schema).map(({name, label}) => html('option', {value: name}, label)));
   byId('metric').value = metricOf(chosen, schema).name;
   show('dimensions', Object.keys(schema.dimensions).map(by =>
     html('button', {id: `by-${by}`, 'aria-current': by === chosen.by, click: () => choose({by})}, by)));
   show('filter-column', chosen.by);
   byId('filter-value').type = schema.dimensions[chosen.by] === 'integer' ? 'number' : 'text';
-  [byId('from').valueAsNumber, byId('to').valueAsNumber] = [chosen.from, chosen.to];
   byId('lines-failing').hidden = !hasFailures(schema);
   ['all', 'failing'].forEach(which => byId(`lines-${which}`).ariaCurrent = String(chosen.lines === which));
 }
@@ -95,21 +95,33 @@ async function loadGroups(mine) {
   if (leaders.length === 0) return;
   byId('trend').hidden = false;
   show('trend-series');
-  show('trend-title', `${metricOf(mine, schema).label} in each ${duration(stepMillis(mine))}, by ${by}`);
-  const steps = await chart.ask({sql: chartSql(mine, schema, leaders), from, to});
+  show('trend-title', `${metricOf(mine, schema).label} in each ${duration(stepMillis(mine))}, by ${by}`, groups.rows.length > CHARTED && `: the ${CHARTED} largest`);
+  const steps = await chart.ask({sql: chartSql(mine, schema, leaders), from, to}, groups);
   if (steps && mine === chosen) drawSteps(steps, leaders);
 }
 
 /** @param {Answer} answer */
-function drawBreakdown({columns, rows}) {
+function drawBreakdown(answer) {
+  const {columns, rows} = answer;
   const filter = (/** @type {Value} */ cell, /** @type {boolean} */ excludes) => html('button',
     {class: excludes ? 'without' : 'only', click: () => choose({filters: [...chosen.filters, {column: chosen.by, value: cell, ...excludes && {excludes}}]})},
     excludes ? 'Leave out' : 'Only this');
-  show('breakdown', rows.length === 0 ? html('p', {}, 'No record matches.') : table(columns, rows, column => column === chosen.by, {
+  show('breakdown', rows.length > 0 && table(columns, rows, column => column === chosen.by, {
     firstRank: 1,
     rowAttributes: row => ({class: `${row._maybe ? 'maybe' : ''} series-${rows.indexOf(row)}`}),
     actions: row => [filter(row[chosen.by], false), filter(row[chosen.by], true)],
-  }), rows.length >= LISTED && html('p', {class: 'quiet'}, `These are the ${LISTED} largest.`));
+  }), extentOf(answer, 'record', 'largest'));
+}
+
+/**
+ * Only a whole answer shows that nothing matches, or that nothing else does.
+ *
+ * @type {(answer: Answer, noun: string, rank: string) => Element}
+ */
+function extentOf(answer, noun, rank) {
+  const count = answer.rows.length;
+  return isWhole(answer) ? html('p', {class: 'quiet'}, count === 0 ? `No ${noun} matches.` : count >= LISTED && `These are the ${LISTED} ${rank}.`)
+    : html('p', {class: 'warning'}, count === 0 && `No ${noun} has come. `, `This answer is incomplete, so other ${noun}s may match.`);
 }
 
 /**
@@ -123,7 +135,8 @@ function drawSteps(answer, leaders) {
     const start = first + place * slide;
     const rows = answer.rows.filter(row => row._step === start);
     // A step that the span cuts is drawn as unsettled, since it lacks records.
-    return {...answer, rows, row_count: rows.length, window: {start, end: start + slide}, final: answer.final && start >= chosen.from && start + slide <= chosen.to};
+    const isCut = start < chosen.from || start + slide > chosen.to;
+    return {...answer, rows, row_count: rows.length, window: {start, end: start + slide}, isCut, final: answer.final && !isCut};
   });
   const keyOf = (/** @type {Record<string, Value>} */ row) => JSON.stringify([plain(row[chosen.by])]);
   const {name, measure = ''} = metricOf(chosen, schema);
@@ -139,23 +152,24 @@ async function loadLines(mine) {
   const columns = ['ts', ...answer.columns.filter(column => column !== 'ts' && column !== 'event_ts')];
   const rows = answer.rows.map(row => ({...row, ts: moment(row.ts)}));
   show('lines', table(columns, rows, column => !schema.measures.includes(column), {}),
-    html('p', {class: 'quiet'}, rows.length === 0 ? 'No line matches.' : rows.length >= LISTED && `These are the ${LISTED} newest.`));
+    extentOf(answer, 'line', 'newest'));
 }
 
-function chooseTypedSpan() {
+/** It is undefined while a time is half typed. */
+function typedSpan() {
   const from = Math.floor(byId('from').valueAsNumber / SLICE_MILLIS) * SLICE_MILLIS;
   const to = Math.ceil(byId('to').valueAsNumber / SLICE_MILLIS) * SLICE_MILLIS;
-  choose({from, to});
+  return Number.isFinite(from + to) ? {from, to} : undefined;
 }
 
 function zoomOut() {
   const length = chosen.to - chosen.from;
-  choose(spanBefore(Math.min(hubTime() - SEALED_MILLIS, chosen.to + length), 3 * length));
+  choose(spanBefore(Math.max(chosen.to, Math.min(hubTime() - SEALED_MILLIS, chosen.to + length)), 3 * length));
 }
 
 byId('span').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
-  chooseTypedSpan();
+  choose({});
 };
 byId('typed-filter').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();

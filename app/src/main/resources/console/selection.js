@@ -7,7 +7,19 @@
  * @property {string} search
  */
 
-/** @typedef {{columns: string[], group_columns: string[]}} Plan what `POST /v1/explain` says of a query */
+/**
+ * @typedef {object} Plan what `POST /v1/explain` says of a query
+ * @property {string[]} columns
+ * @property {string[]} column_types
+ * @property {string[]} group_columns
+ * @property {string | null} where
+ * @property {boolean} where_is_whole
+ * @property {Record<string, string>} dimensions
+ * @property {Record<string, string>} group_expressions
+ */
+
+/** @type {(plan: Plan | undefined, column: string) => boolean} */
+export const isTime = (plan, column) => /^(DATE|TIMESTAMP[\w ]*)$/.test(plan?.column_types[plan.columns.indexOf(column)] ?? '');
 
 export const PAGE_ROWS = 1_000;
 

@@ -18,7 +18,11 @@ export async function showSites(sites) {
   if (sessionStorage.demo) showFaults(await call('GET', `${sessionStorage.demo}/demo/sites`));
 }
 
-export const findSites = text => Object.assign(byId('site-filter'), {value: text}).dispatchEvent(new Event('input'));
+export function findSites(text) {
+  Object.assign(byId('site-filter'), {value: text}).dispatchEvent(new Event('input'));
+  byId('sites-card').scrollIntoView({block: 'nearest'});
+  byId('site-filter').focus();
+}
 
 function drawTiles(sites) {
   const wanted = byId('site-filter').value.trim().toLowerCase();

@@ -74,6 +74,19 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         });
     }
 
+    /** Presses an element without aiming at it, for one that moves whenever an alert or an answer arrives above it. */
+    void press(String selector) throws IOException, InterruptedException {
+        Wait.until(
+                selector + " to be there",
+                Stage.PATIENCE,
+                () -> Boolean.TRUE.equals(driver.executeScript("""
+                const element = document.querySelector(arguments[0]);
+                if (!element?.checkVisibility()) return false;
+                element.dispatchEvent(new MouseEvent('mousedown', {bubbles: true}));
+                element.click();
+                return true;""", selector)));
+    }
+
     /** The element must keep the keyboard's focus while the page redraws it. */
     void pressEnterOn(String selector) {
         driver.executeScript("document.querySelector(arguments[0]).focus()", selector);
@@ -84,6 +97,30 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         new Actions(driver)
                 .dragAndDrop(driver.findElement(By.cssSelector(from)), driver.findElement(By.cssSelector(to)))
                 .perform();
+    }
+
+    /**
+     * Until the page is loaded again, changes what it gets from that path into a reply that a healthy cluster does not make.
+     *
+     * @param response JavaScript that makes a Response, and may use the hub's own {@code body}
+     */
+    void alterReplies(String path, String response) {
+        driver.executeScript("""
+                const path = arguments[0];
+                window.realFetch ??= fetch.bind(window);
+                window.fetch = (url, options) => realFetch(url, options)
+                    .then(reply => url.startsWith(path) ? reply.json().then(body => %s) : reply);""".formatted(response), path);
+    }
+
+    void restoreReplies() {
+        driver.executeScript("window.fetch = realFetch");
+    }
+
+    /** The page loads itself again after Back, and until then it shows what it showed before. */
+    void goBack() throws IOException, InterruptedException {
+        driver.executeScript("document.body.className = 'left'");
+        driver.navigate().back();
+        await("body:not(.left)", "");
     }
 
     int top(String id) {

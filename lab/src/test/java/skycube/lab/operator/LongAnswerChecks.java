@@ -2,7 +2,9 @@ package skycube.lab.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
+import skycube.lab.client.Wait;
 
 /** An answer of several pages, in the console and on the command line. Its records would upset the checks before it. */
 abstract class LongAnswerChecks {
@@ -32,6 +34,7 @@ abstract class LongAnswerChecks {
             browser.click("#next");
             browser.await("#rest", "Rows 1,001 to 2,000 of 2,500");
             assertThat(browser.texts("tr[data-rank='1,001'] td").getFirst()).isEqualTo("d1000.many");
+            checkThatPagesKeepTheirRevisionAndTheirRowsAreCharted(browser, start);
 
             browser.type("search", "D249");
             browser.await("#rest", "10 rows with “D249”");
@@ -39,11 +42,37 @@ abstract class LongAnswerChecks {
             browser.await("#rest", "10 rows with “D249”, all sorted by domain, ascending");
             assertThat(browser.complaints()).isEmpty();
         }
-        String shown = stage.run("query", "show", "many", "--at=" + start, "--sort=errors", "--desc", "--limit=1")
+        int rowCount = stage.hub("east")
+                .read("/v1/queries/many/windows/" + start + "?limit=0")
+                .get("row_count")
+                .asInt();
+        String shown = stage.run(
+                        "query", "show", "many", "--hub=east", "--at=" + start, "--sort=errors", "--desc", "--limit=1")
                 .out();
-        assertThat(shown).contains("d1700.many", "2499 more rows");
+        assertThat(shown).contains("d1700.many", (rowCount - 1) + " more rows");
         assertThat(stage.run("query", "watch", "many", "--sort=nothing").err()).contains("no column \"nothing\"");
         assertThat(stage.run("query", "rm", "many").exitCode()).isZero();
+    }
+
+    private void checkThatPagesKeepTheirRevisionAndTheirRowsAreCharted(Browser browser, long start) throws Exception {
+        long position = stage.save(Stage.line(System.currentTimeMillis(), "d0000a.many", "/", 200))
+                .get("position")
+                .asLong();
+        Wait.until("a revision with a new row on its first page, unless the hour is over", Stage.PATIENCE, () -> {
+            JsonNode site = stage.hub("east")
+                    .read("/v1/queries/many/windows/" + start + "?limit=0")
+                    .at("/sites/s1");
+            return site.path("through").asLong() >= position
+                    || site.path("complete").asBoolean();
+        });
+
+        browser.press("#next");
+        browser.await("#rest", "Rows 2,001 to");
+        assertThat(browser.texts("tr[data-rank='2,001'] td").getFirst()).isEqualTo("d2000.many");
+        browser.press("#rows [title='d2000.many']");
+        browser.await("#chart .window", "d2000.many: 1");
+        browser.press("#previous");
+        browser.await("tr[data-rank='1,001'] td", "d1000.many");
     }
 
     /** Returns the start of their window. */

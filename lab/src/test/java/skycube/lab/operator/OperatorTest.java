@@ -47,6 +47,14 @@ class OperatorTest {
     class Console extends ConsoleChecks {}
 
     @Nested
+    @Order(Order.DEFAULT + 1)
+    class ConsoleAnswers extends ConsoleAnswerChecks {}
+
+    @Nested
+    @Order(Order.DEFAULT + 2)
+    class ConsoleRecords extends ConsoleRecordsChecks {}
+
+    @Nested
     class OpenApi extends OpenApiChecks {}
 
     @Nested
@@ -64,6 +72,6 @@ class OperatorTest {
     class Alerts extends AlertChecks {}
 
     @Nested
-    @Order(Order.DEFAULT + 2)
+    @Order(Order.DEFAULT + 3)
     class Trouble extends TroubleChecks {}
 }

@@ -101,6 +101,14 @@ abstract class TroubleChecks {
             browser.await("#chart .window.missing", "s1");
             browser.await("#alerts tr", "SkycubeSiteMissingsite=s1");
             browser.picture("missing");
+            browser.press("#alerts tr:has([title='site=s1']) button");
+            browser.await("#site-filter:focus", "");
+            assertThat(browser.texts(".site:not([hidden]) b")).containsExactly("s1");
+            browser.press("#all-records");
+            browser.await("#trend-chart-state b", "");
+            assertThat(browser.texts("#trend-chart-state .badge"))
+                    .anyMatch(badge -> badge.startsWith("missing: s1"))
+                    .doesNotContain("final");
         }
         String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};
         assertThat(stage.run("status"))
@@ -124,6 +132,12 @@ abstract class TroubleChecks {
                     Stage.PATIENCE,
                     () -> stage.answer(each, start).get("final").asBoolean());
             assertThat(stage.answer(each, start).get("written_off")).hasToString("[\"s1\"]");
+        }
+        try (Browser browser = stage.console(Stage.QUERY)) {
+            browser.await("#chart .window.missing", "final · written off: s1");
+            browser.press("#all-records");
+            browser.await("#trend-chart-state .missing", "written off: s1");
+            browser.await("#breakdown p", "incomplete");
         }
     }
 }

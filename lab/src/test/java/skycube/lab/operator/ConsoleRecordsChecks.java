@@ -1,0 +1,152 @@
+package skycube.lab.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The console's view of the records shows no part of an answer as the whole. */
+abstract class ConsoleRecordsChecks {
+    private final Stage stage = OperatorTest.stage();
+
+    @Test
+    void aLongerSpanHoldsAllOfAShorterOne() throws Exception {
+        try (Browser browser = allRecords()) {
+            for (String choice : new String[] {
+                "#latest [value='30']", "#latest [value='180']", "#zoom-out", "#latest [value='1440']", "#zoom-out"
+            }) {
+                long from = timeIn(browser, "from");
+                long to = timeIn(browser, "to");
+
+                browser.click(choice);
+
+                assertThat(timeIn(browser, "from")).as(choice).isLessThan(from);
+                assertThat(timeIn(browser, "to")).as(choice).isGreaterThanOrEqualTo(to);
+                browser.await("#breakdown td", "s0");
+            }
+            assertThat(browser.texts("#breakdown-state b").getFirst()).matches("\\S{10} \\S{8} to \\S{10} \\S{8}");
+        }
+    }
+
+    @Test
+    void aTypedSpanOutlastsAnotherChoiceAndLeavingOutAValueKeepsTheNulls() throws Exception {
+        try (Browser browser = allRecords()) {
+            long from = timeIn(browser, "from") - 60_000;
+            browser.driver().executeScript("document.getElementById('from').valueAsNumber = arguments[0]", from);
+
+            browser.click("#metric [value=total_bytes]");
+
+            assertThat(timeIn(browser, "from")).isEqualTo(from);
+            assertThat(browser.driver().getCurrentUrl()).contains(String.valueOf(from));
+            browser.press("#breakdown tr:has([title=s1]) .without");
+            browser.await("#breakdown-sql", "<> 's1' OR \"site\" IS NULL");
+            browser.await("#breakdown-state", "1 of 1 site (s0)");
+        }
+    }
+
+    @Test
+    void linesThatHaveNotComeAreNotCalledAbsentAndCanBeAskedForAgain() throws Exception {
+        try (Browser browser = allRecords()) {
+            browser.alterReplies("/v1/sql", """
+                    Response.json({...body, final: false, missing: ['s1'], missing_because: {s1: 'timeout'}, rows: []})""");
+            browser.press("#lines-all");
+            browser.await("#lines p", "No line");
+            assertThat(browser.texts("#lines p").getFirst())
+                    .contains("incomplete")
+                    .doesNotContain("No line matches");
+            assertThat(browser.texts("#lines-state .missing")).containsExactly("missing: s1 (timed out)");
+            browser.restoreReplies();
+
+            browser.press("#lines-retry");
+
+            browser.await("#lines td", "s");
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void lostAndExpiredRecordsAreNamedInEachPanel() throws Exception {
+        try (Browser browser = allRecords()) {
+            browser.alterReplies("/v1/sql", """
+                    Response.json({...body, final: true, missing: [], sites: {s0: {complete: true, data_loss: true}}})""");
+            browser.press("#by-domain");
+            browser.await("#trend-chart-state .missing", "lost data: s0");
+            assertThat(browser.texts("#breakdown p")).anyMatch(text -> text.contains("incomplete"));
+            assertThat(browser.texts("#trend-chart .window"))
+                    .isNotEmpty()
+                    .allMatch(text -> text.contains("lost data: s0"));
+            assertThat(browser.texts("#trend-chart .final")).isEmpty();
+
+            browser.alterReplies("/v1/sql", """
+                    Response.json({...body, final: false, missing: ['s0'], missing_because: {s0: 'expired'}, rows: []})""");
+            browser.press("#by-status");
+            browser.await("#breakdown-state .missing", "s0 (records expired)");
+            assertThat(browser.texts("#breakdown").getFirst()).doesNotContain("No record matches");
+
+            browser.alterReplies("/v1/sql", "Response.json({status: 410, detail: 'all have expired'}, {status: 410})");
+            browser.press("#span button");
+            browser.await("#breakdown-state .error", "all have expired");
+            assertThat(browser.texts("#breakdown *, #trend:not([hidden])")).isEmpty();
+        }
+    }
+
+    @Test
+    void anAlertsExpressionsBecomeFiltersAlsoAfterBackAndItsListSaysWhenItIsStale() throws Exception {
+        String sql = """
+                SELECT upper(domain) AS d, count(*) AS n FROM requests
+                WHERE regexp_matches(domain, '^(plain|__pr)') AND bytes > latency_us GROUP BY 1""";
+        stage.run("query", "add", "computed", sql, "--window=5s", "--refresh=1s", "--alert", "--json")
+                .json();
+        try (Browser browser = stage.console(Stage.QUERY)) {
+            browser.press("#alerts tr:has([title='d=PLAIN.EXAMPLE']) button");
+            for (int round = 0; round < 2; round++) {
+                browser.await("#rest", "1 row with");
+                browser.press("#trace");
+                assertThat(browser.texts("#filters .chip")).hasSize(2);
+                assertThat(browser.texts("#filters").getFirst())
+                        .contains("regexp_matches(", "bytes > latency_us", ") = 'PLAIN.EXAMPLE'");
+                browser.await("#breakdown td", "s0");
+                browser.goBack();
+            }
+
+            browser.alterReplies("/v1/alerts", "Response.json({status: 503, detail: 'catching up'}, {status: 503})");
+            browser.await("#alerts-stale:not([hidden])", "stale: catching up");
+            browser.restoreReplies();
+            browser.await("#alerts-stale[hidden]", "");
+        } finally {
+            assertThat(stage.run("query", "rm", "computed").exitCode()).isZero();
+        }
+    }
+
+    @Test
+    void aSearchBecomesAFilterOrThePageSaysThatItHasNot() throws Exception {
+        try (Browser browser = stage.console(Stage.QUERY + "&search=Plain.ex")) {
+            browser.await("#rest", "1 row with");
+            browser.press("#trace");
+            assertThat(browser.texts("#filters .chip")).hasSize(1);
+            browser.press("#by-domain");
+            browser.await("#breakdown td", "plain.example");
+            assertThat(browser.texts("#breakdown td:first-child")).containsExactly("plain.example");
+
+            browser.type("sql", "SELECT site, max(bytes) AS most FROM requests WHERE site = 's0' GROUP BY 1");
+            browser.press("#look-back");
+            browser.await("#rows th", "most");
+            browser.type("search", "1000");
+            browser.await("#rest", "1 row with “1000”");
+            browser.press("#trace");
+            assertThat(browser.texts("#unfiltered").getFirst()).contains("No filter stands for the search for “1000”");
+        }
+    }
+
+    private Browser allRecords() throws IOException, InterruptedException {
+        Browser browser = stage.console(Stage.QUERY + "&records={}");
+        browser.await("#breakdown-state b", "");
+        return browser;
+    }
+
+    private static long timeIn(Browser browser, String id) {
+        return ((Number) browser.driver()
+                        .executeScript("return document.getElementById(arguments[0]).valueAsNumber", id))
+                .longValue();
+    }
+}
