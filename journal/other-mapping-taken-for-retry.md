@@ -7,8 +7,11 @@ The first request timed out. The second host's batch got a 200 and was not saved
 
 **Cause.** The digest by which a retry is recognised had the body, the token and the address, but not how the body is read.
 
-**Fix.** It also has the route's format, the media type, `format` and `map`.
+**Fix.** The node that took a request remembers a digest of the body's format, `format` and `map`. Asked about a failure, it says yes only
+to a request with the same.
 
-**Cost.** While a site's nodes run two releases, a retry that goes from one release to the other is not recognised, and is saved.
+**What failed.** The first fix put those into the body's digest. A node of the last release then no longer recognised a retry of what a new node
+had taken, nor the other way round. An independent test of that fix showed doubled batches in a node-by-node upgrade. Now the log's digest is
+unchanged, and the question between nodes has eight more bytes, which an old node ignores.
 
-**Test.** `SiteApiTest.anEqualBodyUnderAnotherMappingIsNoRetry`.
+**Tests.** `SiteApiTest.anEqualBodyUnderAnotherMappingIsNoRetry`, and `UnnamedRetryTest.aNodeOfTheLastReleaseRecognisesARetryOfWhatThisOneTook`.

@@ -34,6 +34,20 @@ A site that loses power while it reaches no hub holds up each producer with an o
 moved, or goes on by `accept-data-loss`, does so until it has reached both. After `accept-data-loss`, lines from before the last seal are
 rejected, not booked late. The new waits begin once folder format 9 is confirmed.
 
+## Checks that were replaced
+
+Three tests of `CopiedSiteTest` demanded the old behaviour: no wait after a reboot, none after `accept-data-loss`, and one hub for a copy. Their
+successors demand the wait, and that it ends.
+
+An outside script on a lost fork's totals posts an old record after `accept-data-loss`, with both hubs stopped, and waited for a receipt. No site can
+tell stopped hubs from hubs that have made that window final. Its copy runs the hubs just for that batch, checks the same, and passes:
+
+```diff
++        [site.launch(hub) for hub in HUBS]
+         receipt = post([request(ts=start) for _ in range(7)])
++        stop(site, *HUBS)
+```
+
 ## What remains
 
 Snapshots that include memory leave no start to check. And disk snapshots pass if the one hub in reach was away while the lost history was

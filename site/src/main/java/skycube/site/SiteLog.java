@@ -78,7 +78,7 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
      * One request of a producer without a name, by which a retry is told from another batch with an equal body.
      *
      * @param id unique within the site, and never 0
-     * @param digest of the body and its format, the token and the producer's address
+     * @param digest of the body, the token and the producer's address
      * @param differsThrough it is no retry of the equal bodies that were saved up to this position
      * @param repeats the id of the failed attempt that it repeats, or 0
      */

@@ -9,8 +9,6 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
@@ -90,7 +88,9 @@ record RecordsApi(
             call.reply(200, reply.contentType, reply.body);
             return;
         }
-        try (var unnamed = new UnsequencedRequest(attempts, sourceOf(call), call::hasHungUp)) {
+        String mapping = call.parameter("format") + " " + call.parameter("map");
+        try (var unnamed =
+                new UnsequencedRequest(attempts, call.peer() + " " + call.bearer(), mapping, call::hasHungUp)) {
             Receipt receipt = take(call, formats, unnamed);
             if (unnamed.hasLaggingRecords()) {
                 laggingSenders.holdSeal();
@@ -100,12 +100,6 @@ record RecordsApi(
                 unnamed.onAnswered();
             }
         }
-    }
-
-    /** Who sent a body, and all that says how to read it. Equal bytes are other records under another mapping. */
-    private static String sourceOf(HttpCall call) {
-        return Stream.of(call.peer(), call.bearer(), mediaType(call), call.parameter("format"), call.parameter("map"))
-                .collect(Collectors.joining(" "));
     }
 
     private Receipt take(HttpCall call, Function<String, Format> formats, @Nullable UnsequencedRequest unnamed)

@@ -35,18 +35,22 @@ public final class UnsequencedRequest implements AutoCloseable {
 
     private final UnsequencedRequestOutcomes attempts;
     private final String source;
+    private final String mapping;
     private final BooleanSupplier hasHungUp;
     private long id;
     private boolean isAnswered;
     private boolean hasLaggingRecords;
 
     /**
-     * @param source the producer's token and address, and how it wants the body read
+     * @param source the producer's token and address
+     * @param mapping what the URL says of how to read the lines
      * @param hasHungUp whether the producer has stopped waiting for the reply
      */
-    public UnsequencedRequest(UnsequencedRequestOutcomes attempts, String source, BooleanSupplier hasHungUp) {
+    public UnsequencedRequest(
+            UnsequencedRequestOutcomes attempts, String source, String mapping, BooleanSupplier hasHungUp) {
         this.attempts = attempts;
         this.source = source;
+        this.mapping = mapping;
         this.hasHungUp = hasHungUp;
     }
 
@@ -77,15 +81,15 @@ public final class UnsequencedRequest implements AutoCloseable {
                         submission.batch().times(), 0, submission.batch().size())
                 .map(time -> clockMillis - time)
                 .anyMatch(lag -> lag > PUNCTUAL_MILLIS && lag < MAX_LAG_MILLIS);
-        id = id == 0 ? attempts.begin() : id;
-        var attempt =
-                new Attempt(id, Digest.of(bodyHash + " " + submission.context().format() + " " + source), 0, 0);
+        long syntax = Digest.of(submission.context().format() + " " + mapping);
+        id = id == 0 ? attempts.begin(syntax) : id;
+        var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
         for (int round = 1; ; round++) {
             Outcome outcome = log.apply(submission.withAttempt(attempt)).join();
             if (!(outcome instanceof EqualBodies(List<Long> earlier, long newestPosition))) {
                 return outcome;
             }
-            Optional<Long> failed = firstFailed(earlier);
+            Optional<Long> failed = firstFailed(earlier, syntax);
             if (failed.isEmpty() && hasHungUp.getAsBoolean()) {
                 // It has waited in a paused node, and the equal body is probably its own retry.
                 return ABANDONED;
@@ -99,9 +103,9 @@ public final class UnsequencedRequest implements AutoCloseable {
         }
     }
 
-    private Optional<Long> firstFailed(List<Long> earlier) {
+    private Optional<Long> firstFailed(List<Long> earlier, long syntax) {
         List<CompletableFuture<Boolean>> answers =
-                earlier.stream().map(attempts::hasFailed).toList();
+                earlier.stream().map(other -> attempts.hasFailed(other, syntax)).toList();
         return IntStream.range(0, earlier.size())
                 .filter(i -> answers.get(i).join())
                 .mapToObj(earlier::get)

@@ -1,11 +1,11 @@
 package skycube.site.ingest;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -22,7 +22,7 @@ public final class UnsequencedRequestOutcomes {
     /** A little longer than a node waits for the log, so that a request which is still under way ends first. */
     public static final Duration PATIENCE = Duration.ofSeconds(6);
 
-    /** At 40 bytes each. Beyond this many, the oldest is forgotten early. */
+    /** At 100 bytes each. Beyond this many, the oldest is forgotten early. */
     static final int MAX_FAILURES = 200_000;
 
     /** An id's lowest bits are its node's place among the site's nodes, by name. */
@@ -34,7 +34,7 @@ public final class UnsequencedRequestOutcomes {
     /** Another node of the site. */
     public interface Peer {
         /** Its {@link #hasFailedHere}. It fails after {@link #PATIENCE}, or at once if no connection can be made. */
-        CompletableFuture<Boolean> hasAttemptFailed(long id);
+        CompletableFuture<Boolean> hasAttemptFailed(long id, long syntax);
 
         /** For how long it has answered nothing although it was asked. */
         long unansweredMillis();
@@ -46,11 +46,14 @@ public final class UnsequencedRequestOutcomes {
     private final Executor afterPause;
     private final LongSupplier elapsedMillis;
 
-    /** Each completes with whether its request has failed. */
-    private final Map<Long, CompletableFuture<Boolean>> inHand = new HashMap<>();
+    /**
+     * @param syntax a digest of how its body was to be read. Equal bytes are other records under another mapping.
+     * @param hasFailed completes when the request ends
+     */
+    private record Request(long syntax, long beganAt, CompletableFuture<Boolean> hasFailed) {}
 
-    /** When each failed, the oldest first. */
-    private final Long2LongLinkedOpenHashMap failures = new Long2LongLinkedOpenHashMap();
+    /** By their ids, those that are under way or have failed, the oldest first. */
+    private final LinkedHashMap<Long, Request> requests = new LinkedHashMap<>();
 
     /** It begins at random, so that the ids of two runs of a node do not meet. */
     private long serial = new SecureRandom().nextLong(1L << 60);
@@ -68,52 +71,53 @@ public final class UnsequencedRequestOutcomes {
         nodes = Stream.concat(Stream.of(node), peers.keySet().stream()).sorted().toList();
     }
 
-    /** Completes once the request has ended, or at once if it is not under way at this node. */
-    public synchronized CompletableFuture<Boolean> hasFailedHere(long id) {
-        return inHand.get(id) instanceof CompletableFuture<Boolean> end
-                ? end.copy()
-                : CompletableFuture.completedFuture(failures.containsKey(id));
+    /**
+     * Completes once the request has ended, or at once if it is not under way at this node.
+     *
+     * @param syntax the reply is false if the request had another. A node of release 0.2 gives none.
+     */
+    public synchronized CompletableFuture<Boolean> hasFailedHere(long id, OptionalLong syntax) {
+        return requests.get(id) instanceof Request request && syntax.orElse(request.syntax) == request.syntax
+                ? request.hasFailed.copy()
+                : CompletableFuture.completedFuture(false);
     }
 
     /** Asks whichever node took it. It completes with false once that has been silent for {@link #PATIENCE}. */
-    CompletableFuture<Boolean> hasFailed(long id) {
+    CompletableFuture<Boolean> hasFailed(long id, long syntax) {
         String owner = nodes.get((int) (id & ((1 << NODE_BITS) - 1)) % nodes.size());
         return peers.get(owner) instanceof Peer peer
-                ? ask(peer, id, elapsedMillis.getAsLong() + MAX_WAIT_MILLIS)
-                : hasFailedHere(id);
+                ? ask(peer, id, syntax, elapsedMillis.getAsLong() + MAX_WAIT_MILLIS)
+                : hasFailedHere(id, OptionalLong.of(syntax));
     }
 
-    private CompletableFuture<Boolean> ask(Peer peer, long id, long deadline) {
-        return peer.hasAttemptFailed(id)
+    private CompletableFuture<Boolean> ask(Peer peer, long id, long syntax, long deadline) {
+        return peer.hasAttemptFailed(id, syntax)
                 .exceptionallyComposeAsync(
                         _ -> peer.unansweredMillis() < PATIENCE.toMillis() && elapsedMillis.getAsLong() < deadline
-                                ? ask(peer, id, deadline)
+                                ? ask(peer, id, syntax, deadline)
                                 : CompletableFuture.completedFuture(false),
                         afterPause);
     }
 
     /** Returns the new attempt's id, which must be passed to {@link #end}. */
-    synchronized long begin() {
+    synchronized long begin(long syntax) {
         long id = ++serial << NODE_BITS | nodes.indexOf(node);
-        inHand.put(id, new CompletableFuture<>());
+        long now = elapsedMillis.getAsLong();
+        requests.put(id, new Request(syntax, now, new CompletableFuture<>()));
+        while (requests.size() > MAX_FAILURES
+                || now - requests.firstEntry().getValue().beganAt > Attempt.RETRY_WITHIN_MILLIS) {
+            requests.pollFirstEntry().getValue().hasFailed.complete(false);
+        }
         return id;
     }
 
     void end(long id, boolean hasFailed) {
-        if (note(id, hasFailed) instanceof CompletableFuture<Boolean> end) {
-            end.complete(hasFailed);
+        if (note(id, hasFailed) instanceof Request request) {
+            request.hasFailed.complete(hasFailed);
         }
     }
 
-    private synchronized @Nullable CompletableFuture<Boolean> note(long id, boolean hasFailed) {
-        long now = elapsedMillis.getAsLong();
-        if (hasFailed) {
-            failures.put(id, now);
-        }
-        while (failures.size() > MAX_FAILURES
-                || (!failures.isEmpty() && now - failures.get(failures.firstLongKey()) > Attempt.RETRY_WITHIN_MILLIS)) {
-            failures.removeFirstLong();
-        }
-        return inHand.remove(id);
+    private synchronized @Nullable Request note(long id, boolean hasFailed) {
+        return hasFailed ? requests.get(id) : requests.remove(id);
     }
 }

@@ -24,7 +24,7 @@ enum PeerCall {
     ROLL_UP(_ -> Duration.ofSeconds(10)),
     /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
     CONFIGURE(_ -> Duration.ofSeconds(5)),
-    /** The id of an attempt that the node took, for whether it has ended without a 200. The reply waits for that end. */
+    /** The id of an attempt that the node took and a syntax, for whether it had that and has ended without a 200. The reply waits for that end. */
     ATTEMPT(_ -> UnsequencedRequestOutcomes.PATIENCE),
     /** Nothing, for a {@link ReadIndex.Report}. */
     READ_INDEX(_ -> Duration.ofSeconds(1)),

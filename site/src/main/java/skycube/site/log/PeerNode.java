@@ -228,8 +228,8 @@ final class PeerNode
     }
 
     @Override
-    public CompletableFuture<Boolean> hasAttemptFailed(long id) {
-        return make(PeerCall.ATTEMPT, new ByteWriter().fixed(id).toArray())
+    public CompletableFuture<Boolean> hasAttemptFailed(long id, long syntax) {
+        return make(PeerCall.ATTEMPT, new ByteWriter().fixed(id).fixed(syntax).toArray())
                 .thenApply(reply -> new ByteReader(reply).flag());
     }
 

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -23,7 +24,10 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Digest;
 import skycube.cube.Schema;
+import skycube.site.SiteLog.Attempt;
+import skycube.site.SiteLog.EqualBodies;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
@@ -51,6 +55,7 @@ class UnnamedRetryTest {
     private Runnable afterAsking = () -> {};
     private LogState log = new LogState(records);
     private long clock = NOW;
+    private String mapping = "";
     private final IngestService ingest =
             new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
 
@@ -113,6 +118,39 @@ class UnnamedRetryTest {
     }
 
     @Test
+    void anEqualBodyUnderAnotherMappingIsSavedAndLeavesTheFirstItsReceipt() {
+        Outcome first = send("a", "edge", false);
+        mapping = "domain=default b.example";
+        assertThat(send("b", "edge", true)).isNotEqualTo(first);
+
+        mapping = "";
+        assertThat(send("c", "edge", true)).isEqualTo(first);
+    }
+
+    @Test
+    void aNodeOfTheLastReleaseRecognisesARetryOfWhatThisOneTook() throws IOException {
+        mapping = "domain=default b.example";
+        send("a", "edge", false);
+        var body = new DecodedBody(
+                new ByteArrayInputStream(GOOD.getBytes(UTF_8)),
+                BodyCompression.IDENTITY,
+                DecodedBody.MAX_BYTES,
+                new RequestMemoryBudget(0).new Share());
+        var retry = new Submission(
+                null, new NdjsonReader(Schema.CDN).read(body, NOW).batch(), List.of(), 0);
+
+        Outcome outcome = append(retry.withAttempt(new Attempt(1, Digest.of(body.hash() + " edge"), 0, 0)))
+                .join();
+
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        EqualBodies.class,
+                        equal -> assertThat(attempts.get("a")
+                                        .hasFailedHere(equal.attempts().getFirst(), OptionalLong.empty()))
+                                .isCompletedWithValue(true));
+    }
+
+    @Test
     void inDoubtItIsSaved() {
         send("a", "edge", false);
         cutOffUntil = NOW + 7_000;
@@ -146,7 +184,7 @@ class UnnamedRetryTest {
     @Test
     void aRequestThatComesAfterItsOwnRetryAndHasNoClientIsNotSaved() {
         send("b", "edge", true);
-        try (var stale = new UnsequencedRequest(attempts.get("a"), "edge", () -> true)) {
+        try (var stale = new UnsequencedRequest(attempts.get("a"), "edge", mapping, () -> true)) {
             assertThat(take(stale)).isInstanceOf(Refusal.class);
         }
         assertThat(savedBatches()).isEqualTo(1);
@@ -169,7 +207,7 @@ class UnnamedRetryTest {
 
     @Test
     void aRetryWaitsForTheEndOfTheRequestThatItMayRepeat() {
-        var first = new UnsequencedRequest(attempts.get("a"), "edge", () -> false);
+        var first = new UnsequencedRequest(attempts.get("a"), "edge", mapping, () -> false);
         Outcome receipt = take(first);
         afterAsking = first::close;
 
@@ -211,12 +249,12 @@ class UnnamedRetryTest {
         }
 
         @Override
-        public CompletableFuture<Boolean> hasAttemptFailed(long id) {
+        public CompletableFuture<Boolean> hasAttemptFailed(long id, long syntax) {
             if (isCutOff()) {
                 return CompletableFuture.failedFuture(new IOException("no way"));
             }
             beforeAsking.run();
-            CompletableFuture<Boolean> answer = attempts.get(name).hasFailedHere(id);
+            CompletableFuture<Boolean> answer = attempts.get(name).hasFailedHere(id, OptionalLong.of(syntax));
             afterAsking.run();
             return answer;
         }
@@ -232,7 +270,7 @@ class UnnamedRetryTest {
     }
 
     private Outcome send(String node, String source, boolean isAnswered) {
-        try (var request = new UnsequencedRequest(attempts.get(node), source, () -> false)) {
+        try (var request = new UnsequencedRequest(attempts.get(node), source, mapping, () -> false)) {
             Outcome outcome = take(request);
             if (isAnswered) {
                 request.onAnswered();
