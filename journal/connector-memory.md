@@ -1,0 +1,13 @@
+# One budget for a connector's memory
+
+**The problem.** Memory was bounded for each file or partition. 80 archives, 150 logs or 128 partitions exhausted the supplied heaps.
+
+**Kafka.** A share for each partition, with a seek back, was the suggestion. But Kafka's client keeps what it has fetched for a paused partition, up to 1 MB each, and a seek fetches it again.
+So all partitions are paused together, at a bound on their sum. A poll gives 100 records, since nothing else bounds what it decompresses.
+
+**Archives.** Closing the decompressor at each place that looks into a file would have been the fifth such call, and the next reader would forget it. `DecompressorBudget` closes the one that was used longest ago.
+By itself that could starve a large archive, which is passed over in steps, so the file that is being read is spared. Aligning many archives in time would decompress each again for every batch, so that is done only while all fit the budget.
+
+**Plain logs.** A share of one budget for each would give a busy log tiny batches beside a thousand quiet ones. They are merged by pieces instead, of which only offsets and times are kept.
+
+**The cost.** Without a lease, the lines of many unsent archives are booked late.
