@@ -2,6 +2,7 @@ package skycube.kafka;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -65,9 +66,13 @@ final class SourceTopic {
                         options.format().delay(),
                         site)
                 .renew(Progress.at(0, Progress.UNREAD), LeaseTime.UNKNOWN);
-        endLeases(Stream.concat(known.partitions().stream(), present.partitions().stream())
+        for (TopicPartition partition : Stream.concat(known.partitions().stream(), present.partitions().stream())
                 .distinct()
-                .toList());
+                .toList()) {
+            // With the highest number, no request that is still on its way takes it again.
+            site.changeLease(
+                    new LeaseChange(names().ofPartition(partition), Long.MAX_VALUE, OptionalLong.empty()), true);
+        }
         formerIds.add(id());
         known = present;
         return true;

@@ -14,11 +14,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,7 +63,7 @@ class KafkaSourceTest {
     void eachRecordIsSavedOnceInItsOwnWindowOrKeptOnceThroughCrashesPausesAndRebalances() throws Exception {
         broker.createTopic("edge", 4);
         var isWriting = new AtomicBoolean(true);
-        var traffic = new FutureTask<>(() -> writeWhile("edge", 4, isWriting));
+        var traffic = new FutureTask<>(() -> writeWhile("edge", 4, KafkaSourceTest::isBad, isWriting));
         try (var survivor = consume("edge")) {
             try (var victim = consume("edge")) {
                 broker.awaitMembers("skycube-edge", 2);
@@ -217,7 +220,7 @@ class KafkaSourceTest {
     void aRebalanceHandsAPartitionToAMemberWithAnotherFormatWithoutALoss() throws Exception {
         broker.createTopic("rolling", 2);
         var isWriting = new AtomicBoolean(true);
-        var traffic = new FutureTask<>(() -> writeWhile("rolling", 2, isWriting));
+        var traffic = new FutureTask<>(() -> writeWhile("rolling", 2, number -> number % 3 == 0, isWriting));
         try (var old = consume("rolling")) {
             broker.awaitMembers("skycube-rolling", 1);
             Thread.ofVirtual().start(traffic);
@@ -265,6 +268,22 @@ class KafkaSourceTest {
         assertThat(broker.valuesOf("backlog.rejected")).containsExactly("");
     }
 
+    @Test
+    void aMemberThatHasMovedToAnotherSiteSaysHowToEndItsOldLease() throws Exception {
+        broker.createTopic("moved", 1);
+        write("moved", 0, 0, 10);
+        var ofLastRelease = Map.of(new TopicPartition("moved", 0), new OffsetAndMetadata(4, "skycube 4 gru"));
+        broker.admin()
+                .alterConsumerGroupOffsets("skycube-moved", ofLastRelease)
+                .all()
+                .get();
+
+        assertThat(exitCodeOf("moved", "--once")).isZero();
+
+        assertThat(numbersOf(saved("moved"))).containsExactly(4, 5, 6, 7, 8, 9);
+        assertThat(folder.resolve("output.log")).content().contains("skycube lease end gru kafka-moved-");
+    }
+
     /** Returns the exit code, and then the output. */
     private static String consumeSecurely(String password, String trust) throws Exception {
         Path home = Files.createTempDirectory(folder, "member");
@@ -293,14 +312,15 @@ class KafkaSourceTest {
         return number % 500 == 499;
     }
 
-    private static int writeWhile(String topic, int partitions, AtomicBoolean isWriting) throws InterruptedException {
+    private static int writeWhile(String topic, int partitions, IntPredicate isBad, AtomicBoolean isWriting)
+            throws InterruptedException {
         try (var producer = broker.producer()) {
             int number = 0;
             for (; isWriting.get(); number++) {
                 String line = line(topic, number);
                 String bad = number % 1_000 == 499 ? "garbage " + number : line.replace("status", "code");
                 var _ = producer.send(
-                        new ProducerRecord<>(topic, number / 7 % partitions, null, isBad(number) ? bad : line));
+                        new ProducerRecord<>(topic, number / 7 % partitions, null, isBad.test(number) ? bad : line));
                 Thread.sleep(1);
             }
             return number;
