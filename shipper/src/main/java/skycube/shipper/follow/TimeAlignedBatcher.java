@@ -155,6 +155,9 @@ final class TimeAlignedBatcher {
 
     /** Where the first line after that time starts, if the lines are in order. */
     private int bytesUntil(long millis, byte[] lines) {
+        if (lines.length == 0 || millisAt(0, lines) > millis) {
+            return 0; // Among many logs, most have no line for a given batch.
+        }
         return (int) BinarySearch.first(0, lines.length, index -> millisAt((int) index, lines) > millis);
     }
 
