@@ -11,3 +11,12 @@ By itself that could starve a large archive, which is passed over in steps, so t
 **Plain logs.** A share of one budget for each would give a busy log tiny batches beside a thousand quiet ones. They are merged by pieces instead, of which only offsets and times are kept.
 
 **The cost.** Without a lease, the lines of many unsent archives are booked late.
+
+**Runs,** once each, under the supplied units' heaps, on four busy cores and with only the JVM's quick compiler:
+
+| case | result |
+| --- | --- |
+| 1,000 partitions, 2.5 million records under zstd, the site paused for 30 s | all done |
+| 800 logs of 5 MB rotated, a quarter each with gzip, zstd, `xz -9` and bzip2 | done in 52 s |
+| 200 such archives, all unread | done in 80 s |
+| 1,500 plain logs, each 2 MB behind | no exit, but only 22% sent when it was stopped after 400 s. Each batch looks into every log that is behind |

@@ -4,6 +4,6 @@
 
 **Cause.** The site knew only where its newest batch with a good record ended.
 
-**Fix.** [The site keeps a copy of the progress](kafka-progress-at-site.md), at one more request for each batch.
+**Fix.** [The site keeps a copy of the progress](kafka-progress-at-site.md), at two more requests for each batch.
 
 **Test.** `KafkaSourceTest.aGroupThatIsDeletedAfterAKillLosesNeitherAQuietPartitionsRecordsNorRejectedOnes`.

@@ -43,7 +43,7 @@ final class PartitionFeed {
 
     private long deletedBefore;
     private long toldMillis;
-    private long toldNote;
+    private long notedDone = NOT_RESUMED;
     private long notedNanos;
     private long movedNanos = System.nanoTime();
 
@@ -165,7 +165,7 @@ final class PartitionFeed {
             toldMillis = millis;
             request = begin(() -> sender.send(sent, taken, millis, isWhole));
         } else if (!isNoted() || System.nanoTime() - notedNanos > NOTE_NANOS) {
-            toldNote = ProgressAtSite.noteOf(sent);
+            notedDone = sent.done();
             notedNanos = System.nanoTime();
             request = begin(() -> sender.note(sent));
         } else if (Math.abs(millis - toldMillis) >= RENEWAL_MILLIS) {
@@ -187,7 +187,7 @@ final class PartitionFeed {
     }
 
     private boolean isNoted() {
-        return toldNote == ProgressAtSite.noteOf(progress);
+        return !progress.hasBatch() && notedDone == progress.done();
     }
 
     private static Future<Outcome> begin(Callable<Outcome> call) {

@@ -52,7 +52,10 @@ final class PartitionSender {
     private final RetryingSender sender;
     private final History history;
     private final PartitionLease lease;
-    private final SiteCounter note;
+    /** It is one more than {@link Progress#done}, since a counter that was never raised is 0. */
+    private final SiteCounter doneAtSite;
+
+    private final SiteCounter batchEndAtSite;
 
     PartitionSender(String producer, String site, LineFormat format, RetryingSender sender, History history) {
         this.producer = producer;
@@ -61,7 +64,8 @@ final class PartitionSender {
         this.sender = sender;
         this.history = history;
         lease = new PartitionLease(producer, format.delay(), sender);
-        note = new SiteCounter(producer + "-progress", sender);
+        doneAtSite = new SiteCounter(producer + "-done", sender);
+        batchEndAtSite = new SiteCounter(producer + "-batch", sender);
     }
 
     /** Takes the lease, and finds where to go on. */
@@ -77,7 +81,8 @@ final class PartitionSender {
                     committed.site(),
                     producer);
         }
-        var atSite = new ProgressAtSite(sender.newestSequence(producer, site).orElse(0), note.read());
+        var atSite = new ProgressAtSite(
+                sender.newestSequence(producer, site).orElse(0), doneAtSite.read() - 1, batchEndAtSite.read());
         if (!(atSite.reconcile(committed, site, history::rejectedTo).orElse(null) instanceof Progress progress)) {
             return Outcome.refusal(committed, StopReasons.siteIsAhead(producer, committed));
         }
@@ -87,7 +92,10 @@ final class PartitionSender {
 
     /** Tells the site what the group has committed. */
     Outcome note(Progress progress) throws InterruptedException {
-        lease.learnFrom(note.raiseTo(ProgressAtSite.noteOf(progress)));
+        lease.learnFrom(doneAtSite.raiseTo(progress.done() + 1));
+        if (progress.hasBatch()) {
+            batchEndAtSite.raiseTo(progress.batchEnd());
+        }
         return new Outcome(progress);
     }
 

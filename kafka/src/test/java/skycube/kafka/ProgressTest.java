@@ -22,7 +22,7 @@ class ProgressTest {
             the group has moved to this site,                   30, skycube 30 gru,  0,   ,   ,  0, 30, 30
             a deleted group's partition has had no batch,        0, skycube 0 ?,     0,  7,  7,  0,  7,  7
             its last batch had only bad records,                 0, skycube 0 ?,    20, 27, 27,  0, 27, 27
-            it was killed before it had kept those,              0, skycube 0 ?,    20, 20, 27, 15, 20, 20
+            it was killed before it had kept those,              0, skycube 0 ?,    20, 20, 27, 15, 20, 27
             it was killed just after that,                       0, skycube 0 ?,    20, 20, 27, 27, 27, 27
             it was killed before it had a batch's receipt,       0, skycube 0 ?,    20, 10, 20, 10, 10, 20
             it was killed once that batch's bad ones were kept,  0, skycube 0 ?,    20, 10, 20, 11, 20, 20
@@ -40,11 +40,10 @@ class ProgressTest {
             Long done,
             Long batchEnd) {
         Progress committed = Progress.of(new OffsetAndMetadata(offset, metadata), "id");
-        long note = noted == null
-                ? 0
-                : ProgressAtSite.noteOf(Progress.at(noted, "fra").withBatchTo(notedBatchEnd));
+        var atSite =
+                noted == null ? new ProgressAtSite(savedTo, -1, 0) : new ProgressAtSite(savedTo, noted, notedBatchEnd);
 
-        assertThat(new ProgressAtSite(savedTo, note).reconcile(committed, "fra", () -> keptTo))
+        assertThat(atSite.reconcile(committed, "fra", () -> keptTo))
                 .isEqualTo(Optional.ofNullable(done)
                         .map(from -> Progress.at(from, "fra").withBatchTo(batchEnd)));
     }
