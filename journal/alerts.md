@@ -48,4 +48,4 @@ A review found the second judge too lenient. It let a site that had delivered th
 
 ## What remains
 
-Hubs that are apart and hear different sites can end and revive one page in turn. Asking Alertmanager who renewed last would tell a dead twin from a cut-off one, at the cost of 30 s on each such end. It was not built.
+See [hubs that are apart](hubs-apart-end-live-page.md#what-remains).

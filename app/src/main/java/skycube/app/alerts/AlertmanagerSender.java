@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import skycube.app.SystemClock;
 import skycube.app.http.Json;
 import skycube.app.topology.AlertmanagerUrl;
+import skycube.cube.Now;
 import skycube.hub.alerts.AlertOutbox;
 import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.LabelSanitizer;
@@ -33,7 +34,8 @@ final class AlertmanagerSender implements Runnable {
 
     private static final long IDLE_MILLIS = 100;
     private static final long RETRY_MILLIS = 1_000;
-    private static final int MAX_REPLY_BYTES = 1 << 20;
+    private static final long LIST_EVERY_MILLIS = 5_000;
+    private static final int MAX_REPLY_BYTES = 8 << 20;
     private static final int REPLY_SHOWN = 200;
 
     private final AlertOutbox outbox;
@@ -46,6 +48,7 @@ final class AlertmanagerSender implements Runnable {
     private final LongAdder sent = new LongAdder();
     private final LongAdder failures = new LongAdder();
     private volatile Optional<String> failure = Optional.empty();
+    private long listedAt = Now.LONG_AGO;
 
     /** @param hub the address of this hub's HTTP port, for the links to its console */
     AlertmanagerSender(AlertOutbox outbox, int receiver, AlertmanagerUrl url, URI hub, long timeoutMillis) {
@@ -70,6 +73,7 @@ final class AlertmanagerSender implements Runnable {
             while (true) {
                 List<AlertmanagerNotice> batch = outbox.next(receiver, SystemClock.now());
                 if (batch.isEmpty()) {
+                    listPagesInDoubt();
                     Thread.sleep(IDLE_MILLIS);
                 } else if (!deliver(batch)) {
                     outbox.onFailed(receiver);
@@ -105,10 +109,31 @@ final class AlertmanagerSender implements Runnable {
         }
     }
 
+    /** Tells the outbox when the pages that it is about to end were last renewed. If that fails, they end when their wait is over. */
+    private void listPagesInDoubt() throws InterruptedException {
+        Now now = SystemClock.now();
+        List<String> names = now.since(listedAt) < LIST_EVERY_MILLIS ? List.of() : outbox.namesInDoubt(now);
+        if (names.isEmpty()) {
+            return;
+        }
+        try {
+            HttpResponse<String> reply = send(HttpRequest.newBuilder(ListedAlert.address(url, names)));
+            for (ListedAlert listed : ListedAlert.parse(reply.body())) {
+                outbox.onListed(listed.labels(), listed.endsAt(), SystemClock.now());
+            }
+        } catch (IOException e) {
+            LOG.debug("The Alertmanager at {} does not list its alerts", url, e);
+        }
+        listedAt = SystemClock.now().elapsed();
+    }
+
     private HttpResponse<String> post(List<AlertmanagerNotice> batch) throws IOException, InterruptedException {
-        var request = HttpRequest.newBuilder(url.alerts())
+        return send(HttpRequest.newBuilder(url.alerts())
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(json(batch))));
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(json(batch)))));
+    }
+
+    private HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
         url.credentials()
                 .ifPresent(userAndPassword -> request.header(
                         "Authorization",

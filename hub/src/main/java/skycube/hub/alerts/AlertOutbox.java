@@ -21,7 +21,8 @@ import skycube.cube.Now;
  *
  * <p>An Alertmanager believes whichever hub spoke last. So a hub that may be behind, after a start or an absence, keeps its
  * renewals and ends to itself until it has seen current answers. New alerts never wait. Likewise, while a hub is cut off from
- * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs.
+ * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs, and ends a page
+ * only once that hub has stopped renewing it.
  */
 public final class AlertOutbox {
     /** An Alertmanager ends an alert by itself only after hearing nothing of it for this long. */
@@ -37,6 +38,9 @@ public final class AlertOutbox {
 
     /** A page for a window that has ended lasts as long as a window, up to this. Alertmanager waits 30 s by default before it tells anybody. */
     private static final long LATE_PAGE_MILLIS = 35_000;
+
+    /** A hub for which an alert is true renews its page within this time, even if its answers are 15 s old. */
+    private static final long LONGEST_RENEWAL_GAP_MILLIS = 2 * RENEW_MILLIS;
 
     private static final int BATCH = 64;
 
@@ -60,6 +64,8 @@ public final class AlertOutbox {
     private long timeOffset;
 
     private boolean twinMayKnowMore;
+    /** The last elapsed time at which that was so. */
+    private long apartAt = Now.LONG_AGO;
 
     public AlertOutbox(int receiverCount, Now start) {
         receivers = Stream.generate(AlertmanagerQueue::new).limit(receiverCount).toList();
@@ -131,6 +137,24 @@ public final class AlertOutbox {
                 .stream()
                 .map(firedAlert -> firedAlert.notice(time))
                 .toList();
+    }
+
+    /** The names of the alerts that are resolved here, and that the other hub may still be renewing. */
+    public synchronized List<String> namesInDoubt(Now now) {
+        return !mayLackSites(now)
+                ? List.of()
+                : resolutions.keySet().stream()
+                        .map(firedAlert -> firedAlert.alert.labels().getOrDefault(LabelSanitizer.ALERT_NAME, ""))
+                        .distinct()
+                        .toList();
+    }
+
+    /** An Alertmanager has a page with those labels, which lapses at that time unless it is renewed again. */
+    public synchronized void onListed(SortedMap<String, String> labels, long endsAt, Now now) {
+        if (firedAlerts.get(labels) instanceof FiredAlert firedAlert) {
+            long renewedAt = Math.min(now.elapsed(), endsAt - LEASE_MILLIS - timeOffset);
+            firedAlert.seenRenewedAt = Math.max(firedAlert.seenRenewedAt, renewedAt);
+        }
     }
 
     public synchronized void onDelivered(int receiver) {
@@ -206,19 +230,27 @@ public final class AlertOutbox {
             firedAlert.lastsUntil = lastsUntil;
             firedAlert.isEnded = false;
             receivers.forEach(receiver -> receiver.onFired(firedAlert));
+        } else if (twinMayKnowMore && alert.trueUntil() > known.alert.trueUntil()) {
+            // A renewal that fell due between two true windows was left out.
+            receivers.forEach(receiver -> receiver.onFired(firedAlert));
         }
         firedAlert.alert = alert;
         return firedAlert;
     }
 
     private void endResolved(Now now) {
+        if (twinMayKnowMore) {
+            apartAt = now.elapsed();
+        }
         if (!gracePeriod.isOver(now)) {
             return;
         }
         resolutions.entrySet().removeIf(entry -> {
             FiredAlert firedAlert = entry.getKey();
             Resolution resolution = entry.getValue();
-            if (now.since(resolution.at) < END_DELAY_MILLIS || (resolution.wasBehind && hasSuccessor(firedAlert))) {
+            if (now.since(resolution.at) < END_DELAY_MILLIS
+                    || mayFireAtTwin(firedAlert, resolution, now)
+                    || (resolution.wasBehind && hasSuccessor(firedAlert))) {
                 return false;
             }
             firedAlert.isEnded = true;
@@ -227,6 +259,16 @@ public final class AlertOutbox {
             forgetIfDone(firedAlert);
             return true;
         });
+    }
+
+    /** Whether its answers may lack sites that the other hub hears. They may for a while after the hubs have met again. */
+    private boolean mayLackSites(Now now) {
+        return now.since(apartAt) < CatchUpGracePeriod.CATCH_UP_MILLIS;
+    }
+
+    private boolean mayFireAtTwin(FiredAlert firedAlert, Resolution resolution, Now now) {
+        return mayLackSites(now)
+                && now.since(Math.max(resolution.at, firedAlert.seenRenewedAt)) < LONGEST_RENEWAL_GAP_MILLIS;
     }
 
     /** Whether an alert with its labels has yet to fire here. It may be firing at the other hub, whose wait began sooner. */

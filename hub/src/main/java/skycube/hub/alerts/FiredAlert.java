@@ -17,6 +17,9 @@ final class FiredAlert {
     /** The elapsed time before which it is not resolved. */
     long lastsUntil = Long.MIN_VALUE;
 
+    /** The elapsed time of the latest renewal, by either hub, that an Alertmanager has told of. */
+    long seenRenewedAt = Long.MIN_VALUE;
+
     FiredAlert(String owner, Alert alert) {
         this.owner = owner;
         this.alert = alert;

@@ -183,24 +183,59 @@ class AlertOutboxTest {
     }
 
     @Test
-    @KnownBug(value = "hubs that are apart end and revive one page in turn", failsWith = "ends")
     void hubsThatAreApartAndHearDifferentSitesPageOnce() {
-        AlertOutbox other = outbox;
-        fire("current");
-        outbox = new AlertOutbox(2, now());
-        fire("current");
-        Stream.of(outbox, other).forEach(hub -> hub.setTwinMayKnowMore(true));
+        AlertOutbox other = fireAtHubsThatAreApart("current");
 
         var taken = new ArrayList<String>();
-        while (second < 100) {
+        while (second < 300) {
             if (second == 20) {
                 fire(); // The sites that this hub hears are well again.
             }
-            taken.addAll(run(1));
-            other.next(0, now()).forEach(_ -> taken.add("current fires"));
+            taken.addAll(runBeside(other));
+        }
+
+        assertThat(taken).isNotEmpty().noneMatch(notice -> notice.contains("ends"));
+        assertThat(run(61))
+                .as("once the other hub has died")
+                .singleElement()
+                .asString()
+                .contains("ends");
+    }
+
+    @Test
+    @KnownBug(value = "a hub that is cut off revives a page that the other has ended", failsWith = "ends")
+    void aHubThatIsCutOffForLongRevivesNoPage() {
+        AlertOutbox other = fireAtHubsThatAreApart("held");
+        var taken = new ArrayList<>(runBeside(other));
+
+        fire();
+        while (second < 1_500) {
+            taken.addAll(runBeside(other));
         }
 
         assertThat(String.join(", ", taken)).doesNotContainPattern("ends.*fires");
+    }
+
+    /** Returns the other hub's outbox. */
+    private AlertOutbox fireAtHubsThatAreApart(String name) {
+        AlertOutbox other = outbox;
+        fire(name);
+        outbox = new AlertOutbox(2, now());
+        fire(name);
+        Stream.of(outbox, other).forEach(hub -> hub.setTwinMayKnowMore(true));
+        return other;
+    }
+
+    /** Returns what Alertmanager 0 took from both hubs in one second. */
+    private List<String> runBeside(AlertOutbox other) {
+        var taken = new ArrayList<>(run(1));
+        for (AlertmanagerNotice notice : other.next(0, now())) {
+            taken.add("the other hub fires");
+            if (!outbox.namesInDoubt(now()).isEmpty()) {
+                outbox.onListed(notice.labels(), notice.endsAt(), now());
+            }
+        }
+        return taken;
     }
 
     private static Alert pending(String name) {

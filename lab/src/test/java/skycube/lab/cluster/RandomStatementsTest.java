@@ -1,7 +1,5 @@
 package skycube.lab.cluster;
 
-import org.junit.jupiter.api.io.CleanupMode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.security.SecretsFolder;
 import skycube.app.security.TokenFile;
@@ -50,7 +49,8 @@ class RandomStatementsTest {
     private final int port = Ports.take();
 
     @Test
-    void noStatementStopsANodeOrShowsWhatIsAnothers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    void noStatementStopsANodeOrShowsWhatIsAnothers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws Exception {
         TopologyBuilder blueprint = TopologyBuilder.local(1);
         ((ObjectNode) blueprint.root().at("/hubs/0")).put("postgres", "127.0.0.1:" + port);
         var random = new RandomStatements(SEED);
@@ -72,7 +72,8 @@ class RandomStatementsTest {
                         () -> byHttp(hub, customer, "/v1/explain", sql),
                         () -> byHttp(site, customer, "/v1/sql", sql),
                         () -> byPostgres(customer, sql));
-                String named = "statement %d of seed %d, with logs in %s: %.600s".formatted(statements.indexOf(drawn), SEED, folder, sql);
+                String named = "statement %d of seed %d, with logs in %s: %.600s"
+                        .formatted(statements.indexOf(drawn), SEED, folder, sql);
                 List<Future<String>> replies = threads.invokeAll(ways);
                 assertThat(cluster.crashes()).as("%s", named).isEmpty();
                 for (Future<String> reply : replies) {

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.app.CommandFailure;
+import skycube.app.alerts.ListedAlert;
+import skycube.app.topology.AlertmanagerUrl;
+import skycube.hub.alerts.AlertOutbox;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
@@ -56,6 +59,7 @@ abstract class AlertChecks {
                     "the page",
                     Stage.PATIENCE,
                     () -> !alertmanager.notifications("failing").isEmpty());
+            checkThatItIsListed();
             isFailing.set(false);
             assertThat(failures.get()).isPositive();
             Wait.until(
@@ -114,6 +118,22 @@ abstract class AlertChecks {
             Thread.sleep(100);
         }
         return windows;
+    }
+
+    /** A hub that is cut off reads from that list when a page was last renewed. */
+    private void checkThatItIsListed() throws IOException {
+        var url = AlertmanagerUrl.parse("http://" + stage.alertmanagerAddress);
+        try (var reply = ListedAlert.address(url, List.of("another-rule", "failing"))
+                .toURL()
+                .openStream()) {
+            List<ListedAlert> listed = ListedAlert.parse(new String(reply.readAllBytes(), UTF_8));
+
+            assertThat(listed).hasSize(1);
+            assertThat(listed.getFirst().labels())
+                    .isEqualTo(Map.of("alertname", "failing", "severity", "page", "the_domain", Stage.MARKUP));
+            assertThat(listed.getFirst().endsAt() - System.currentTimeMillis())
+                    .isGreaterThan(AlertOutbox.LEASE_MILLIS / 2);
+        }
     }
 
     private void checkThatItShows(Browser browser) throws IOException, InterruptedException {

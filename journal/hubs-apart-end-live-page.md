@@ -1,0 +1,21 @@
+# Hubs that were apart ended a live page
+
+**How it showed.** The manual admitted it as a limit. Each hub hears another site, and a rule is true at both. One site recovers, so its hub ends the page. The other hub's next renewal brings it back.
+
+**Cause.** Alertmanager believes whichever hub spoke last, and a hub cannot tell a dead twin from one that is cut off.
+
+| option | verdict |
+| --- | --- |
+| End nothing while a site and the other hub are unheard | A data centre that takes a hub and a site along would leave every page open for an hour |
+| Shorten the page's lease to 45 s, so that only the twin's renewals keep it | Not tried. It needs Alertmanager to prefer the earlier of two future ends, which its API does not promise |
+| **Stop renewing, and read from Alertmanager whether anybody else renews** | Chosen. Both hubs reach it, or there is no conflict |
+
+A hub leaves out a renewal that falls due between two true windows, so it now renews with each new true window while it is cut off. The gap between renewals then stays under a minute.
+
+**Cost.** While a site and the other hub are both unheard, an end comes a minute later. If Alertmanager does not list its alerts, the page ends after that minute.
+
+**Tests.** `AlertOutboxTest.hubsThatAreApartAndHearDifferentSitesPageOnce`. `AlertChecks` reads the list of a real Alertmanager.
+
+## What remains
+
+A hub that holds an alert for an unheard site renews it every 20 minutes, and so revives it if the other hub has ended it. The list cannot settle that: a page is also absent after Alertmanager has restarted, and silence must not end it.
