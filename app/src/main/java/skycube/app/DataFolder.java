@@ -211,7 +211,6 @@ public final class DataFolder implements AutoCloseable {
             String name = entry.toFile().getName();
             if (Files.isDirectory(entry)
                     && !name.startsWith(".")
-                    && !name.equals("lost+found")
                     && !FileOperations.filesUnder(entry).isEmpty()) {
                 return true;
             }

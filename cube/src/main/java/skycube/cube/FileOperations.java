@@ -21,6 +21,9 @@ import java.util.zip.CRC32C;
 
 /** Small file operations that must be done the same careful way everywhere. */
 public final class FileOperations {
+    /** A file system keeps this folder at its top, and lets only root open it. */
+    private static final String LOST_AND_FOUND = "lost+found";
+
     private FileOperations() {}
 
     /** Makes a file's content, or a folder's list of names, survive a loss of power. */
@@ -64,10 +67,15 @@ public final class FileOperations {
         }
     }
 
-    /** The files anywhere under the folder, sorted. One that is renamed or deleted meanwhile may be left out. */
+    /** The files anywhere under the folder, sorted, but none in {@code lost+found}. One that is renamed or deleted meanwhile may be left out. */
     public static List<Path> filesUnder(Path folder) throws IOException {
         var found = new TreeSet<Path>();
         Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+                return inner.endsWith(LOST_AND_FOUND) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+            }
+
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                 found.add(file);
@@ -76,7 +84,7 @@ public final class FileOperations {
 
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-                if (failure instanceof NoSuchFileException) {
+                if (failure instanceof NoSuchFileException || file.endsWith(LOST_AND_FOUND)) {
                     return FileVisitResult.CONTINUE;
                 }
                 throw failure;

@@ -10,6 +10,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FileOperationsTest {
     @Test
+    void aDiskThatIsMountedInsideIsListedWithoutItsLostAndFound(@TempDir Path folder) throws Exception {
+        Files.createFile(
+                Files.createDirectories(folder.resolve("records/lost+found")).resolve("#12"));
+        Path kept = Files.createFile(folder.resolve("records/kept"));
+
+        assertThat(FileOperations.filesUnder(folder)).containsExactly(kept);
+    }
+
+    @Test
     void aFolderIsListedWhileOneOfItsFilesIsRenamed(@TempDir Path folder) throws Exception {
         Path kept =
                 Files.createFile(Files.createDirectory(folder.resolve("inner")).resolve("kept"));

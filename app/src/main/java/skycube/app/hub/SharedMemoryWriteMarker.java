@@ -81,6 +81,9 @@ final class SharedMemoryWriteMarker implements AutoCloseable {
             out = new RandomAccessFile(file.toFile(), "rw");
         } catch (IOException e) {
             LOG.warn("Cannot keep a hint in {}, so a restart will need another node: {}", home, e.toString());
+            if (recall().isPresent()) {
+                giveUp(e);
+            }
         }
     }
 
@@ -95,11 +98,15 @@ final class SharedMemoryWriteMarker implements AutoCloseable {
                         .toArray());
             }
         } catch (IOException e) {
-            // A hint that has fallen behind would vouch for an old copy.
-            close();
-            if (!file.toFile().delete()) {
-                throw new UncheckedIOException(e);
-            }
+            giveUp(e);
+        }
+    }
+
+    /** A hint that has fallen behind would vouch for an old copy, so the hub must not go on beside one. */
+    private void giveUp(IOException cause) {
+        close();
+        if (!file.toFile().delete()) {
+            throw new UncheckedIOException(cause);
         }
     }
 

@@ -1,9 +1,11 @@
 package skycube.site.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import skycube.cube.FileOperations;
 import skycube.cube.Span;
 import skycube.site.log.port.ConnectionPurpose;
+import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
@@ -246,6 +249,26 @@ class LimitsTest {
             for (Socket stranger : strangers) {
                 stranger.close();
             }
+        }
+    }
+
+    @Test
+    void aNodeThatOpensTooManyConnectionsToALogPortLosesItsOldest() throws Exception {
+        var opened = new ArrayList<PeerSocket>();
+        TestKeys own = TestKeys.load(TestKeys.make(folder.resolve("keys.p12")));
+        var friend = new NodeTls(own.keys(), own.trust());
+        try (var port = new LogPort(friend, "n0")) {
+            port.offer(ConnectionPurpose.CALLS, PeerSocket::read);
+            var dialer = new PeerDialer(friend, "n0", "127.0.0.1", port.open("127.0.0.1", 0));
+            for (int i = 0; i < 97; i++) {
+                opened.add(new PeerSocket());
+                dialer.connect(opened.getLast(), ConnectionPurpose.CALLS, Duration.ofSeconds(60));
+            }
+
+            opened.getFirst().limitSilence(Duration.ofSeconds(60));
+            assertThatIOException().isThrownBy(opened.getFirst()::read).isNotInstanceOf(SocketTimeoutException.class);
+        } finally {
+            opened.forEach(PeerSocket::close);
         }
     }
 
