@@ -52,5 +52,5 @@ after. The median of the worst freshness was 12.7 s before and 12.5 s after.
 
 ## What is left
 
-A route that greets and then drops frames is tried again each minute, and stalls the site for some 8 s each time. A hub
+A route that greets and then drops frames [stalled the site each minute](route-stalls-each-minute.md). A hub
 that the leader's own topology file does not list is not reached through a follower either.

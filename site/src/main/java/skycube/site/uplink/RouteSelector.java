@@ -20,6 +20,8 @@ import skycube.wire.Session;
  * <p>While there is no session, the routes race, and the first on which the hub greets is used. The direct route has a
  * head start, so the other nodes send nothing while it works. A route that has just stalled starts last instead, since
  * it may open again and still carry no frame. While a tunnel is in use, the direct route is tried and takes over.
+ * Only frames can show that it works, and each such try delays them by seconds if it does not. So after one failed try, the tunnel
+ * is kept for as long as it works.
  */
 final class RouteSelector {
     private static final Logger LOG = LoggerFactory.getLogger(RouteSelector.class);
@@ -54,6 +56,7 @@ final class RouteSelector {
     private final LogThrottle changes = new LogThrottle();
     private @Nullable Route current;
     private long directStalledAt = Now.LONG_AGO;
+    private long directTookOverAt = Now.LONG_AGO;
     private long polledAt = Now.LONG_AGO;
     private long pausedAt = Now.LONG_AGO;
     private boolean hasFailedOver;
@@ -156,11 +159,13 @@ final class RouteSelector {
         if ((winner != direct || current != null) && changes.admits(change, now)) {
             LOG.info(change);
         }
+        directTookOverAt = winner == direct && current != null ? now.elapsed() : directTookOverAt;
         current = winner;
         hasFailedOver = winner != direct && now.since(directStalledAt) < FAILOVER_MILLIS;
         if (hasFailedOver) {
             direct.dialing.hangUp(now);
-            direct.dialsFrom = now.elapsed() + DIRECT_REST_MILLIS;
+            boolean hasFailedAgain = now.since(directTookOverAt) < DIRECT_REST_MILLIS;
+            direct.dialsFrom = hasFailedAgain ? Long.MAX_VALUE : now.elapsed() + DIRECT_REST_MILLIS;
         }
         routes.stream().filter(route -> route != winner && route != direct).forEach(route -> route.dialing.hangUp(now));
     }

@@ -47,6 +47,24 @@ final class RouteSelectorTest {
     }
 
     @Test
+    void ifItStallsAgainItIsLeftUntilTheTunnelFails() {
+        routes.restart(0, now());
+        run(10_000, false);
+        hubHangsUp();
+        run(1_200, true);
+        run(68_000, false);
+        hubHangsUp();
+        run(1_200, true);
+
+        run(3_600_000, false);
+        assertThat(routeInUse()).isEqualTo("tunnel");
+
+        hubHangsUp();
+        run(1_000, false);
+        assertThat(routeInUse()).isEqualTo("direct");
+    }
+
+    @Test
     void aHubThatHangsUpBecauseThisNodeWasPausedIsDialedDirectlyAgain() {
         routes.restart(0, now());
         run(10_000, false);
