@@ -6,8 +6,10 @@ later. An independent reading of the code found it.
 
 **Cause.** `Windows` let the series begin after such a window, as it does after one that has expired, and never tried again.
 
-**Fix.** After 30 s it follows the view's series anew.
+**Fix.** Every 30 s, `PendingWindowProbe` loads that window on trial and throws the result away. Once it no longer waits for a file, the view's
+series are followed anew.
 
-**Cost.** While the file stays out of reach, the view's open windows start over every 30 s. Not measured.
+**What failed.** The first fix followed them anew every 30 s without asking. All the view's open windows then started over each time, for
+as long as the file was out of reach. A review of this journal listed that as a bug.
 
-**Test.** `WindowsTest.anOpenWindowWhoseTotalsAreAtANodeOutOfReachIsLoadedAgainLater`.
+**Test.** `WindowAskHandlerTest.anOpenWindowWhoseTotalsAreAtANodeOutOfReachIsLoadedAgainLater`.

@@ -133,14 +133,17 @@ final class ViewOutboxes {
     }
 
     WindowOutbox load(Span window, long roomBytes) {
-        SendPolicy policy = policies.of(window.length());
-        loads.put(
-                window,
-                new WindowLoad(
-                        () -> new WindowOutbox(window, shape, policy, coarsener),
-                        roomBytes,
-                        overflow -> loader.apply(window, overflow)));
+        loads.put(window, beginLoad(window, roomBytes));
         return of(window);
+    }
+
+    /** Unlike {@link #load}, it gives the window no outbox, and leaves the result to the caller. */
+    WindowLoad beginLoad(Span window, long roomBytes) {
+        SendPolicy policy = policies.of(window.length());
+        return new WindowLoad(
+                () -> new WindowOutbox(window, shape, policy, coarsener),
+                roomBytes,
+                overflow -> loader.apply(window, overflow));
     }
 
     WindowOutbox of(Span window) {

@@ -36,9 +36,6 @@ final class WindowAskHandler {
     private static final Logger LOG = LoggerFactory.getLogger(WindowAskHandler.class);
     private static final int PAST_LOADS_AT_ONCE = 3;
 
-    /** Each new try at an open window whose files are at another node makes all open windows start over. */
-    private static final long PENDING_RETRY_MILLIS = 30_000;
-
     /** Which of the past windows that hubs have asked for there is memory to load. */
     enum Room {
         FOR_ANY,
@@ -63,7 +60,7 @@ final class WindowAskHandler {
     /** The outboxes whose asks have yet to be checked for their length. */
     private final Set<WindowOutbox> unchecked = new LinkedHashSet<>();
 
-    private long retryPendingAt = Long.MAX_VALUE;
+    private final PendingWindowProbe pending;
 
     WindowAskHandler(Cube cube, View view, Schema schema) {
 
@@ -71,6 +68,7 @@ final class WindowAskHandler {
         this.view = view;
         outboxes = new ViewOutboxes(view, schema, policies, (window, overflow) -> cube.load(view, window, overflow));
         follower = new WindowSeriesTracker(cube, outboxes);
+        pending = new PendingWindowProbe(window -> outboxes.beginLoad(window, 0));
     }
 
     Cube cube() {
@@ -125,7 +123,7 @@ final class WindowAskHandler {
                 && splittings.isEmpty()
                 && tooCostly.isEmpty()
                 && unchecked.isEmpty()
-                && retryPendingAt == Long.MAX_VALUE
+                && !pending.isWatching()
                 && follower.areAllReady();
     }
 
@@ -162,8 +160,7 @@ final class WindowAskHandler {
         for (Span window : outboxes.loading()) {
             finishLoad(window, onGone, now);
         }
-        if (now.elapsed() >= retryPendingAt) {
-            retryPendingAt = Long.MAX_VALUE;
+        if (pending.poll(now)) {
             follower.unfollow();
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
@@ -244,7 +241,7 @@ final class WindowAskHandler {
         } else if (failure instanceof TooCostlyException) {
             tooCostly.add(outbox.window());
         } else if (failure instanceof RollUpPendingException && isAwaited) {
-            retryPendingAt = now.elapsed() + PENDING_RETRY_MILLIS;
+            pending.watch(outbox.window(), now);
         }
     }
 

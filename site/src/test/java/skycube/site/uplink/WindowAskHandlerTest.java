@@ -71,18 +71,32 @@ class WindowAskHandlerTest {
         });
         var windows = new WindowAskHandler(
                 cubeWith(new RetentionHorizon(START, KEPT_FROM, 0, 0, 0, START, 0)), VIEW, Schema.CDN);
-        windows.demand(List.of(demand(hours)));
-        windows.follower().follow(SEALED, new Now(0, SEALED));
-        runTasks();
-        windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> fail("the other node may have its totals"), new Now(0, 0));
-        assertThat(windows.follower().containing(SEALED)).isEmpty();
+        var minutes = new WindowSeries(MINUTE, MINUTE, SEALED);
+        windows.demand(List.of(demand(hours), demand(minutes)));
+        followAndLoad(windows, 0);
+        WindowOutbox minute = windows.follower().containing(SEALED).getLast();
 
-        windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, new Now(MINUTE, 0));
+        followAndLoad(windows, MINUTE);
+        assertThat(windows.follower().containing(SEALED))
+                .as("the view's other window does not start over meanwhile")
+                .containsExactly(minute);
+
+        peers.clear();
+        followAndLoad(windows, 2 * MINUTE);
         windows.follower().follow(SEALED, new Now(0, SEALED));
 
         assertThat(windows.follower().containing(SEALED))
                 .map(WindowOutbox::window)
-                .containsExactly(hours.window(START));
+                .containsExactly(minutes.window(SEALED), hours.window(START));
+    }
+
+    private void followAndLoad(WindowAskHandler windows, long elapsed) {
+        var now = new Now(elapsed, SEALED);
+        for (int turn = 0; turn < 2; turn++) {
+            windows.follower().follow(SEALED, now);
+            runTasks();
+            windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> fail("the other node may have its totals"), now);
+        }
     }
 
     @Test
