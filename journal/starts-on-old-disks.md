@@ -13,7 +13,7 @@
 
 After any start at which the log may have gone back, the site puts off older records until the hubs have checked it.
 
-- A hub stores how far a lost history had sealed, and says so at the first frame of every chain, before and after the loss is accepted.
+- A hub stores how far a lost history had sealed, and says so at the first frame of every chain, [until both hubs have followed the new log](emptied-hub-revives-loss.md).
 - The site needs each hub's word: it either follows or names a seal. If one names a seal and the other only follows, the site takes its
   own start for the lost seal, since the other may be heard only through the first.
 - From the first refusal until the check, the site counts as not serving. No timer ends that.
@@ -47,6 +47,20 @@ tell stopped hubs from hubs that have made that window final. Its copy runs the 
          receipt = post([request(ts=start) for _ in range(7)])
 +        stop(site, *HUBS)
 ```
+
+## Both hubs after a reboot: built, and taken out
+
+We later removed the exception for reboots. `CopiedSiteTest.norASnapshot` then passed, and so did the random runs. But two fault tests of
+`DataLossTest` failed. After a plain power cut with one hub away, the producer has an old batch first in line. So it saved nothing, and the site
+completed no window, until that hub was back.
+
+A power cut and a hub's loss are both within the promises, and a snapshot of two disks is not. `SnapshotOrPowerCutTest` shows that the hub in
+reach gets the same bytes after either, so no rule at that hub can serve both. Two other ways lost on paper:
+
+| in place of the absent hub's word | why not |
+| --- | --- |
+| Book all old records late, at the start | Every such power cut would move its backlog into a later final |
+| Ask [the witnesses](log-witnesses.md) | They exclude the lost history only once they have a seal of the new one, which makes part of the backlog late. One or two sites have none |
 
 ## What remains
 

@@ -49,7 +49,7 @@ public sealed interface FrameMessage extends Message {
      *
      * @param schemaDigest the {@link SchemaFormat#digest} of the founding schema. A site has all later columns from the fleet.
      * @param log the site's log, {@linkplain LogHistory#abridged abridged} to its newest {@link #EPOCHS} epochs
-     * @param checkedEpoch the id of the newest epoch that began on copies, and through which every hub has followed the log
+     * @param checkedEpoch the id of the newest epoch that may follow a loss, and through which every hub has followed the log
      *     without missing a record; or 0. A hub that has lost its disk need not wait for the other to check it again.
      */
     record Origin(long schemaDigest, LogHistory log, long checkedEpoch, AddedFieldStartTimes keptFrom) {
@@ -57,6 +57,16 @@ public sealed interface FrameMessage extends Message {
 
         public Origin(long schemaDigest, LogHistory log, long checkedEpoch) {
             this(schemaDigest, log, checkedEpoch, AddedFieldStartTimes.NONE);
+        }
+
+        /** Whether the log has a start that may have caused that loss, and that not every hub has checked yet. */
+        public boolean awaitsCheckOf(FleetSite.DataLoss loss) {
+            LogHistory.Epoch afterLoss = loss.log().newest();
+            return log.epochs().reversed().stream()
+                    .takeWhile(epoch -> epoch.id() != checkedEpoch)
+                    .anyMatch(epoch -> epoch.mayFollowLoss()
+                            && epoch.afterPosition() <= afterLoss.afterPosition()
+                            && epoch.sealedBefore() <= afterLoss.sealedBefore());
         }
     }
 
@@ -142,7 +152,7 @@ public sealed interface FrameMessage extends Message {
     record RenewalOffer(FrameChainId chain) implements FrameMessage {}
 
     /**
-     * A hub sends this at a chain's first frame, if the site's log lacks what a hub has heard, or once did.
+     * A hub sends this at a chain's first frame, if the site's log lacks what a hub has heard, or {@linkplain Origin#awaitsCheckOf did}.
      *
      * @param sealedBefore how far the lost history had sealed, so that answers up to there can be final. It is the greatest long
      *     if the hub cannot tell.

@@ -78,9 +78,7 @@ public final class FrameIntake {
                 .refusalOf(site)
                 .or(() -> receiver.refuse(
                         frame, sites.fleet().schema(), windowStore.knownLog(site), windowStore.excessOf(site), now));
-        if (frame.origin().isPresent()) {
-            tellLostSeal(site, receiver.fork().isPresent(), now);
-        }
+        frame.origin().ifPresent(origin -> tellLostSeal(receiver, origin, now));
         if (refusal.isPresent()) {
             return refusal;
         }
@@ -96,10 +94,17 @@ public final class FrameIntake {
         return Optional.empty();
     }
 
-    /** Tells a site whose log has gone back, now or ever, how far this hub had heard it seal. */
-    private void tellLostSeal(String site, boolean isForked, Now now) {
-        long lostSeal = Math.max(windowStore.lostSealOf(site), isForked ? windowStore.newestSealOf(site) : 0);
-        if (lostSeal > 0) {
+    /**
+     * Tells a site whose log has gone back how far this hub had heard it seal. A loss that the site has dealt with is not brought up again:
+     * the site would take it for one of a later start, and a hub that has lost its disk knows only an upper limit of that seal.
+     */
+    private void tellLostSeal(SiteReceiver receiver, FrameMessage.Origin origin, Now now) {
+        String site = receiver.site().name();
+        long lostSeal = windowStore.lostSealOf(site);
+        if (receiver.fork().isPresent()) {
+            connections.sendTo(
+                    site, new FrameMessage.LogWentBack(Math.max(lostSeal, windowStore.newestSealOf(site))), now);
+        } else if (lostSeal > 0 && receiver.site().losses().stream().anyMatch(origin::awaitsCheckOf)) {
             connections.sendTo(site, new FrameMessage.LogWentBack(lostSeal), now);
         }
     }

@@ -11,8 +11,11 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
@@ -159,6 +162,48 @@ class CopiedSiteTest {
         assertThat(saves(46)).isTrue();
     }
 
+    @ParameterizedTest(name = "accepted at the site: {0}")
+    @ValueSource(booleans = {false, true})
+    void anEmptiedHubMakesNoNewLossOfAnOldOne(boolean isAcceptedAtSite) {
+        if (isAcceptedAtSite) {
+            backup.acceptDataLoss();
+            startOn(backup);
+        } else {
+            startOn(backup.onKnownCopies());
+            hubs.run(8);
+            acceptLoss(EAST);
+        }
+        hubs.runUntil(100);
+        assertThat(saves(46)).isTrue();
+
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.runUntil(130);
+        assertThat(saves(46)).as("a record of the site's downtime").isTrue();
+
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        startOn(site.log().copy().onCopiedFolders());
+        hubs.run(30);
+        assertThat(saves(129)).as("the backlog of a power cut").isTrue();
+    }
+
+    @Test
+    void norDoesAHubThatPassesOnTheOthersWord() {
+        startOn(backup.onKnownCopies());
+        hubs.run(8);
+        acceptLoss(EAST);
+        hubs.runUntil(100);
+        hubs.stopSite(1);
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.separate("s1", "east");
+        hubs.runUntil(130);
+
+        startOn(site.log().copy().onCopiedFolders());
+        hubs.run(30);
+
+        assertThat(saves(110)).as("the backlog of a power cut").isTrue();
+    }
+
     @Test
     void aSiteIsCheckedThoughTheClusterHasNoQuery() {
         hubs.call(EAST, (hub, now) -> hub.delete("all", OptionalLong.empty(), now));
@@ -201,6 +246,23 @@ class CopiedSiteTest {
         hubs.run(10);
 
         assertThat(saves(32)).isTrue();
+    }
+
+    @Test
+    void alsoIfTheSiteOnceLostData() {
+        startOn(backup.onKnownCopies());
+        hubs.run(8);
+        acceptLoss(EAST);
+        hubs.runUntil(100);
+        hubs.stopSite(1);
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.runUntil(130);
+        hubs.machine(EAST).kill();
+
+        startOn(site.log().copy().onCopiedFolders());
+        hubs.run(10);
+
+        assertThat(saves(110)).isTrue();
     }
 
     @Test

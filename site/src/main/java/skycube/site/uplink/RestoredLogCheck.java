@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RestoredLogVerdict;
@@ -16,13 +15,13 @@ import skycube.wire.LogHistory.Epoch;
 
 /**
  * Finds out from the hubs whether the log lost any seals when it started on disks that may be old. A hub follows a chain only if the
- * log has all that it has counted, or if the loss was accepted. One that knows of a loss, accepted or not, says how far it had heard
- * the lost history seal. The uplink's thread reports events, and any thread may read the findings.
+ * log has all that it has counted, or if the loss was accepted. One that knows of a loss at a start which is still unchecked says how far it
+ * had heard the lost history seal. The uplink's thread reports events, and any thread may read the findings.
  */
 final class RestoredLogCheck {
     private final Map<String, Long> lostSealsByHub = new HashMap<>();
     private LogHistory history = LogHistory.EMPTY;
-    private long newestEpochOnCopies;
+    private long newestDoubtfulEpoch;
     private long newestDoubtfulStartMillis;
     private volatile @Nullable HubCheckResults stored;
     private volatile HubCheckResults found = HubCheckResults.NONE;
@@ -30,9 +29,11 @@ final class RestoredLogCheck {
     /** Forgets the findings, since the log has that history from now on. */
     void reset(LogHistory written) {
         history = written;
-        newestEpochOnCopies = newest(Epoch::beganOnCopies).map(Epoch::id).orElse(0L);
-        newestDoubtfulStartMillis =
-                newest(Epoch::mayFollowLoss).map(Epoch::startMillis).orElse(0L);
+        Optional<Epoch> newest = history.epochs().reversed().stream()
+                .filter(Epoch::mayFollowLoss)
+                .findFirst();
+        newestDoubtfulEpoch = newest.map(Epoch::id).orElse(0L);
+        newestDoubtfulStartMillis = newest.map(Epoch::startMillis).orElse(0L);
         lostSealsByHub.clear();
         found = HubCheckResults.NONE;
     }
@@ -50,7 +51,7 @@ final class RestoredLogCheck {
         }
         verdict(inLog.uncheckedStarts(history, catalog), inLog.copyCheck(), followers, fleet.hubNames())
                 .ifPresent(verdict -> {
-                    long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestEpochOnCopies : 0;
+                    long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestDoubtfulEpoch : 0;
                     found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
                 });
     }
@@ -89,9 +90,5 @@ final class RestoredLogCheck {
 
     private static boolean isReboot(Epoch start) {
         return start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted();
-    }
-
-    private Optional<Epoch> newest(Predicate<Epoch> kind) {
-        return history.epochs().reversed().stream().filter(kind).findFirst();
     }
 }
