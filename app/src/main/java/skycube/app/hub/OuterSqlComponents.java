@@ -53,8 +53,7 @@ record OuterSqlComponents(
         Function<ReaderScope, OneTimeSqlRunner> oneTime = scope -> {
             var checkedLookups = new QuestionLookups(
                     lookups,
-                    time -> hubCaller.await(
-                            (hub, now) -> hub.awaitCatalogChangesAfter(time, LOOKUP_CHECK_MILLIS, now)));
+                    upload -> hubCaller.await((hub, now) -> hub.awaitUploadsAfter(upload, LOOKUP_CHECK_MILLIS, now)));
             TableCatalog tables =
                     AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(

@@ -5,8 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.model.LookupUpload;
 import skycube.outer.Lookups;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
@@ -17,13 +18,13 @@ import skycube.outer.cut.TableName;
  */
 final class QuestionLookups implements TableCatalog {
     private final Lookups lookups;
-    private final LongPredicate awaitChangesAfter;
+    private final Predicate<LookupUpload> awaitUploadsAfter;
     private final Map<TableName, Optional<Entry>> found = new ConcurrentHashMap<>();
 
-    /** @param awaitChangesAfter returns whether the hub has every change of its catalog that was acknowledged after a time */
-    QuestionLookups(Lookups lookups, LongPredicate awaitChangesAfter) {
+    /** @param awaitUploadsAfter returns whether the hub has every upload that was acknowledged after that one */
+    QuestionLookups(Lookups lookups, Predicate<LookupUpload> awaitUploadsAfter) {
         this.lookups = lookups;
-        this.awaitChangesAfter = awaitChangesAfter;
+        this.awaitUploadsAfter = awaitUploadsAfter;
     }
 
     @Override
@@ -31,7 +32,7 @@ final class QuestionLookups implements TableCatalog {
         return found.computeIfAbsent(
                 name,
                 _ -> lookups.named(name).flatMap(known -> {
-                    boolean isCurrent = awaitChangesAfter.test(known.upload().createdAt());
+                    boolean isCurrent = awaitUploadsAfter.test(known.upload());
                     return lookups.named(name)
                             .map(newest -> isCurrent ? newest.table() : new PossiblyReplaced(newest.table()));
                 }));

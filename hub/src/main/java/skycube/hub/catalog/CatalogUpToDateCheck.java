@@ -3,7 +3,9 @@ package skycube.hub.catalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
@@ -128,14 +130,44 @@ final class CatalogUpToDateCheck {
      * sends the request over each connection that has not had it, so it must be tested in every turn.
      */
     BooleanSupplier inquire(Now began) {
+        return inquire(began, this::haveAllSitesReplied);
+    }
+
+    /** As {@link #inquire(Now)}, but one site is enough that has stored those entries, and was in service when they were made. */
+    BooleanSupplier inquireAtASiteWith(List<QueryDefinition> entries, Now began) {
+        long madeAt = entries.getFirst().createdAt();
+        return inquire(
+                began,
+                request -> haveAllSitesReplied(request)
+                        || fleetSitesToAsk()
+                                .filter(site -> site.isInServiceAt(madeAt))
+                                .map(site -> links.connections().sessionOf(site.name()))
+                                .anyMatch(session -> hasStored(session, entries) && hasReplied(session, request)));
+    }
+
+    private BooleanSupplier inquire(Now began, LongPredicate haveSitesReplied) {
         long request = links.connections().newRequest();
         return () -> {
             boolean waitsForPeer = peer().isPresent() && polledAt.get().since(began.elapsed()) < PEER_REPLY_MILLIS;
-            return isOnlyHub() || hasReplied(peer(), request) || (!waitsForPeer && haveAllSitesReplied(request));
+            return isOnlyHub() || hasReplied(peer(), request) || (!waitsForPeer && haveSitesReplied.test(request));
         };
     }
 
-    /** As {@link #inquire}, and the condition also rules out a change after that time which a hub lost with its disk. */
+    /** Whether the other hub has stored those entries, or else will get them from whichever site it hears. */
+    boolean isStoredWhereOtherHubLooks(List<QueryDefinition> entries) {
+        return entries.reversed().stream().allMatch(this::isStoredElsewhere)
+                && (isOnlyHub()
+                        || hasStored(peer(), entries)
+                        || sitesToAsk().stream()
+                                .allMatch(site -> hasStored(links.connections().sessionOf(site), entries)));
+    }
+
+    private static boolean hasStored(Optional<Session> session, List<QueryDefinition> entries) {
+        return session.filter(open -> entries.reversed().stream().allMatch(open::peerHasStored))
+                .isPresent();
+    }
+
+    /** As {@link #inquire(Now)}, and the condition also rules out a change after that time which a hub lost with its disk. */
     BooleanSupplier inquireAfter(long time, Now began) {
         BooleanSupplier hasChanges = inquire(began);
         return () -> hasChanges.getAsBoolean() && !mayHaveLostChangeAfter(time);
@@ -190,12 +222,14 @@ final class CatalogUpToDateCheck {
     }
 
     private List<String> sitesToAsk() {
+        return fleetSitesToAsk().map(FleetSite::name).toList();
+    }
+
+    private Stream<FleetSite> fleetSitesToAsk() {
         long time = links.sites().latestTime(polledAt.get());
         return links.sites().active().stream()
                 .map(SiteReceiver::site)
                 .filter(site -> site.isInServiceAt(time)
-                        || (site.until() <= time && links.sites().isVoter(site.name())))
-                .map(FleetSite::name)
-                .toList();
+                        || (site.until() <= time && links.sites().isVoter(site.name())));
     }
 }

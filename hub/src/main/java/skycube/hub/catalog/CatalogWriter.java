@@ -1,6 +1,5 @@
 package skycube.hub.catalog;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -14,9 +13,7 @@ import skycube.cube.View;
 import skycube.hub.answers.AnswerComponents;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.model.HubDependencies;
-import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupIndex;
-import skycube.hub.model.LookupUpload;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -26,7 +23,7 @@ import skycube.wire.SignedEntry;
 
 /**
  * Writes the entries of a hub's catalog: it hands out their ids, checks that they fit, and removes those that are no longer
- * needed. {@link QueryRegistrar}, {@link QueryDeleter} and {@link LookBackRunner} make their changes through it.
+ * needed. {@link QueryRegistrar}, {@link QueryDeleter}, {@link LookupUploader} and {@link LookBackRunner} make their changes through it.
  */
 public final class CatalogWriter {
     /** How long a second machine may take to confirm a change of the catalog. */
@@ -160,44 +157,16 @@ public final class CatalogWriter {
         return new QueryDescriber(answers.plans(), answers.costlyViews(), links.sites(), polledAt.get());
     }
 
-    public CompletableFuture<LookupChangeResult> putLookup(
-            String name, byte[] content, String owner, long confirmMillis, Now now) {
-        // The other hub may just have taken an upload, which this one must come after.
-        return awaitChanges(now).thenCompose(isCurrent -> {
-            Optional<LookupUpload> latest = lookups().latest(name);
-            Optional<String> holder = lookups().current(name).map(LookupUpload::owner);
-            if (!holder.orElse(owner).equals(owner)) {
-                // The caller has checked the client's right to a lookup that had another owner, or none.
-                return CompletableFuture.completedFuture(new LookupChangeResult.Unconfirmed());
-            }
-            // Equal content is written anew if an absent site may have a later change, which this one must come after.
-            boolean isKnown =
-                    Arrays.equals(content, latest.map(LookupUpload::content).orElse(new byte[0]))
-                            && !upToDateCheck.mayHaveLostChangeAfter(
-                                    latest.map(LookupUpload::createdAt).orElse(Long.MIN_VALUE));
-            List<QueryDefinition> pieces = isKnown
-                    ? latest.map(LookupUpload::pieces).orElse(List.of())
-                    : lookups.draft(name, content, owner, nextId, upToDateCheck.afterLostChanges(time()));
-            if (!isKnown
-                    && content.length > 0
-                    && catalogStore.quota().refusal(pieces).orElse(null) instanceof String refusal) {
-                return CompletableFuture.completedFuture(new LookupChangeResult.NoRoom(refusal));
-            }
-            nextId += isKnown ? 0 : pieces.size();
+    /** Adds an upload that comes after all others of its name, or says why there is no room for it. A deletion needs none. */
+    Optional<String> tryAddUpload(String name, byte[] content, String owner) {
+        List<QueryDefinition> pieces =
+                lookups.draft(name, content, owner, nextId, upToDateCheck.afterLostChanges(time()));
+        Optional<String> refusal = content.length > 0 ? catalogStore.quota().refusal(pieces) : Optional.empty();
+        if (refusal.isEmpty()) {
+            nextId += pieces.size();
             learn(pieces);
-            return waits.await(
-                            () -> pieces.reversed().stream().allMatch(upToDateCheck::isStoredElsewhere),
-                            confirmMillis,
-                            polledAt.get())
-                    .thenApply(isStored -> isStored && (isCurrent || !isKnown)
-                            ? new LookupChangeResult.Stored(holder.isPresent())
-                            : new LookupChangeResult.Unconfirmed());
-        });
-    }
-
-    /** Completes with whether every change has arrived that was acknowledged between that time and now, also if a hub has lost it. */
-    public CompletableFuture<Boolean> awaitChangesAfter(long time, long waitMillis, Now now) {
-        return waits.await(upToDateCheck.inquireAfter(time, now), waitMillis, now);
+        }
+        return refusal;
     }
 
     /** Completes with whether every change has arrived that was acknowledged before now. */

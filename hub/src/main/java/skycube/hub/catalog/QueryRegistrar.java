@@ -3,7 +3,6 @@ package skycube.hub.catalog;
 import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -25,13 +24,19 @@ import skycube.wire.StoredQueryDecomposition;
 /** Adds standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
 public final class QueryRegistrar {
     private final CatalogWriter writer;
+    private final LookupUploader uploader;
     private final HubCatalogStore catalogStore;
     private final LinkComponents links;
     private final Supplier<Now> polledAt;
 
     public QueryRegistrar(
-            CatalogWriter writer, HubCatalogStore catalogStore, LinkComponents links, Supplier<Now> polledAt) {
+            CatalogWriter writer,
+            LookupUploader uploader,
+            HubCatalogStore catalogStore,
+            LinkComponents links,
+            Supplier<Now> polledAt) {
         this.writer = writer;
+        this.uploader = uploader;
         this.catalogStore = catalogStore;
         this.links = links;
         this.polledAt = polledAt;
@@ -45,16 +50,14 @@ public final class QueryRegistrar {
     public CompletableFuture<RegistrationResult> register(QueryRequest request, Now now) {
         request.parts()
                 .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
-        OptionalLong oldestUpload =
-                uploadsOf(request.cut()).mapToLong(LookupUpload::createdAt).min();
-        if (oldestUpload.isEmpty()) {
-            return registerOnceTimeIsKnown(request, now);
-        }
         // A query keeps its lookups' versions for good, so this hub must not have missed an upload.
-        return writer.awaitChangesAfter(oldestUpload.getAsLong(), CONFIRM_MILLIS, now)
-                .thenCompose(isCurrent -> isCurrent
+        return uploadsOf(request.cut())
+                .map(upload -> uploader.awaitUploadsAfter(upload, CONFIRM_MILLIS, now))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+                .map(inquiry -> inquiry.thenCompose(isCurrent -> isCurrent
                         ? registerOnceTimeIsKnown(request, polledAt.get())
-                        : CompletableFuture.completedFuture(new Unconfirmed()));
+                        : CompletableFuture.completedFuture(new Unconfirmed())))
+                .orElseGet(() -> registerOnceTimeIsKnown(request, now));
     }
 
     private Stream<LookupUpload> uploadsOf(Optional<StoredQueryDecomposition> cut) {

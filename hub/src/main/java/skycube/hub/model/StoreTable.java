@@ -13,6 +13,7 @@ public enum StoreTable {
     CATALOG_REPLIES('c'),
     NAMED_DELETIONS('d'),
     DENIED_QUERIES('n'),
+    OWN_UPLOADS('l'),
     VETTED_SITES('V'),
 
     // The totals of windows that are not final, and how far each site has reported.

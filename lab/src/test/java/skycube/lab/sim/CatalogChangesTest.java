@@ -77,7 +77,7 @@ class CatalogChangesTest {
 
     @Test
     void aHubThatMayHaveMissedAnUploadAddsNoQueryOverThatLookup() {
-        upload(EAST, "customers", "old");
+        upload(WEST, "customers", "old");
         leaveEastWithS0();
         upload(WEST, "customers", "new");
 
@@ -86,6 +86,48 @@ class CatalogChangesTest {
 
         assertThat(hubs.hub(EAST).query("bill")).isEmpty();
         assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    void theHubThatTookALookupsLastUploadNeedsOneSiteForAQueryOverItAndTheOtherCannotReplaceItUnheard() {
+        upload(EAST, "customers", "old");
+        hubs.run(5);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        leaveEastWithS0();
+
+        assertThat(tryUpload(WEST, "customers", "west's")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
+        assertThat(tryUpload(WEST, "customers", "west's")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
+        assertThat(tryUpload(WEST, "customers", "")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
+        upload(EAST, "customers", "east's");
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    void aHubLearnsFromAnyOneSiteThatTheOtherHasTakenALookupOver() {
+        upload(EAST, "customers", "old");
+        hubs.cutOff(EAST);
+        hubs.run(20);
+        upload(WEST, "customers", "new");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        upload(WEST, "customers", "newest");
+        hubs.join("east", "s0");
+
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+        hubs.run(20);
+        assertThat(lookupsAt(EAST)).containsExactly("customers new");
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+    }
+
+    @Test
+    void hubsThatAreApartBothTakeANewLookupButNeitherAddsAQueryOverIt() {
+        leaveEastWithS0();
+        upload(EAST, "customers", "east's");
+        upload(WEST, "customers", "west's");
+
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
     }
 
     @Test
@@ -155,9 +197,11 @@ class CatalogChangesTest {
     }
 
     private void upload(int at, String name, String content) {
-        LookupChangeResult result =
-                hubs.call(at, (hub, now) -> hub.putLookup(name, content.getBytes(UTF_8), "test", 8_000, now));
-        assertThat(result).isInstanceOf(LookupChangeResult.Stored.class);
+        assertThat(tryUpload(at, name, content)).isInstanceOf(LookupChangeResult.Stored.class);
+    }
+
+    private LookupChangeResult tryUpload(int at, String name, String content) {
+        return hubs.call(at, (hub, now) -> hub.putLookup(name, content.getBytes(UTF_8), "test", 8_000, now));
     }
 
     private long uploadAt(int hub) {
