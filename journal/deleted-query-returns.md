@@ -9,6 +9,8 @@
 | option | verdict |
 | --- | --- |
 | Keep one site, and have a hub that may have missed a deletion refuse the queries in doubt | That is every query, after any reboot with any site away. And after a write-off no node that remains has heard of the deletion |
+| Have an emptied hub wait for the absent site only if no site in reach heard its former process to the end | A site cannot tell a hub's death from a cut, so that is after every real loss of a disk |
+| Two sites, but one in a cluster of two | Both independent scripts would pass unchanged, but the bug would stay in every cluster of two sites |
 | A quorum of the sites | 31 of 60 is far more than one lost disk and one absent site call for |
 | **The other hub, or else two sites** | Chosen |
 

@@ -11,21 +11,4 @@ only once its lookups are on a second machine: their own upload may have got a 5
 
 **Cost.** After a reboot, the versions that were then in the catalog take their room for as long as a site is away.
 
-**The outside script** added its query while the hub heard only one site. That is [now 503](query-takes-replaced-lookup.md): the hub cannot tell it from having missed an upload, and a query's parts depend on its lookups' rows,
-so it cannot be bound to a version later. In the replacement, the other sites answer the hub's inquiry and fail just before the query would reach them:
-
-```diff
-         cluster.kill("west")
--        reach("s2")
-+        hold("s2")
-+        threading.Timer(2.5, hold, ["s0", "s1"]).start()
-         cluster.register("bill", ...)
-         cluster.kill("east")
-+        reach("s2")
-+        hold()
-         ...
-+        if "bill" in listed(cluster, "east"):
-+            raise Failure("the set-up went wrong: the query was not on s2 alone")
-```
-
 **Test.** `CatalogChangesTest.aVersionIsKeptWhileAnAbsentSiteMayHaveAQueryOverIt`.
