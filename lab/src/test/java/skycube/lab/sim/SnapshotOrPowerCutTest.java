@@ -24,10 +24,10 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 
 /**
- * Shows why finals wait after a power cut. West stops at 20 s and east at 45 s. In one past, s1 loses power at 22 s. In
- * the other, its disks are snapshotted at 22 s, it runs until 45 s, and the snapshots are put back. Then the sites and west
+ * Shows why finals wait after a power cut. West stops at 20 s and east at 45 s. In one past, both sites lose power at 22 s. In
+ * the other, their disks are snapshotted at 22 s, they run until 45 s, and the snapshots are put back. Then the sites and west
  * start, and east stays away. After the restore any final that west can make differs from east's, and it cannot
- * tell that from the power cut. There are two sites, since with more east could make no final with s1 alone.
+ * tell that from the power cut.
  */
 class SnapshotOrPowerCutTest {
     private static final long WINDOW = at(30);
@@ -71,9 +71,9 @@ class SnapshotOrPowerCutTest {
         runUntil(world, 22);
         List<SimulatedLog> logs =
                 world.sites().stream().map(each -> each.log().copy()).toList();
-        world.sites().stream()
-                .filter(each -> each != site || !isRestored)
-                .forEach(each -> each.nodes().forEach(SimulatedNode::kill));
+        if (!isRestored) {
+            world.sites().forEach(each -> each.nodes().forEach(SimulatedNode::kill));
+        }
         runUntil(world, 31);
         var batch = new BatchBuilder(Schema.CDN);
         batch.add(at(31), "example.org", "/", 200L, 1L, 1L);
