@@ -70,6 +70,15 @@ class LauncherTest {
     }
 
     @Test
+    void nodesGetTheStackThatDeepSqlIsTestedWith() throws Exception {
+        for (String command : List.of("site", "hub")) {
+            assertThat(finish(start(checkout, "", command)))
+                    .containsOnlyOnce("-Xss")
+                    .contains("-Xss4m");
+        }
+    }
+
+    @Test
     void itBecomesTheJvmAndTheOperatorsFlagsWin() throws Exception {
         Process process = start(checkout, "-Xss9m -XX:+UseZGC", "site");
 

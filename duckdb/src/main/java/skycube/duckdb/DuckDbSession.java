@@ -210,17 +210,21 @@ public final class DuckDbSession implements AutoCloseable {
     }
 
     private <T> T exchange(Exchange<T> exchange) {
+        boolean isReplyRead = false;
         try {
-            return exchange.run();
+            T result = exchange.run();
+            isReplyRead = true;
+            return result;
         } catch (DuckDbException e) {
-            isChildSpoilt |= e.kind() == TOO_LARGE;
+            isReplyRead = e.kind() != TOO_LARGE;
             throw e;
         } catch (IOException | NumberFormatException _) {
-            isChildSpoilt = true;
             throw isDecided.get()
                     ? new DuckDbException(
                             TOO_SLOW, "it was stopped, since it may take " + timeoutMillis + " ms at most")
                     : DuckDbException.outOfMemory(limits.queryBytes()); // Hardly anything else ends a child.
+        } finally {
+            isChildSpoilt |= !isReplyRead; // Otherwise the next session would read the rest.
         }
     }
 

@@ -26,7 +26,7 @@ public record NodeLaunchSettings(List<String> command, String siteOptions, Strin
                         "sh",
                         "-c",
                         "java=$1; shift; exec \"$java\" --enable-native-access=ALL-UNNAMED"
-                                + " --sun-misc-unsafe-memory-access=allow $SKYCUBE_JAVA_OPTS \"$@\"",
+                                + " --sun-misc-unsafe-memory-access=allow -Xss4m $SKYCUBE_JAVA_OPTS \"$@\"",
                         "sh",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +65,8 @@ class RandomStatementsTest {
             NodeHttpClient hub = cluster.clients().node("east");
             NodeHttpClient site = cluster.clients().nodesOf("s0").getFirst();
             setUp(cluster, hub, site);
+            assertDepthAloneDecides(hub);
+            assertDepthAloneDecides(site);
             String since = "epoch_ms(" + (System.currentTimeMillis() - 600_000) + ")";
             for (String drawn : statements) {
                 String sql = drawn.replace(RandomStatements.SINCE, since);
@@ -88,6 +91,15 @@ class RandomStatementsTest {
                     .contains(SECRET);
             assertThat(byPostgres(hub.token(), "SELECT relname FROM pg_class")).contains("plans");
         }
+    }
+
+    /** The limit on a statement's depth must come before the end of the node's stack. */
+    private void assertDepthAloneDecides(NodeHttpClient node) throws InterruptedException {
+        IntFunction<String> nested = depth -> "SELECT " + "upper(".repeat(depth) + "'a'" + ")".repeat(depth) + " AS a";
+        assertThat(byHttp(node, customer, "/v1/sql", nested.apply(290))).startsWith("200");
+        assertThat(byHttp(node, customer, "/v1/sql", nested.apply(490)))
+                .startsWith("400")
+                .contains("too large or too deep");
     }
 
     /** Leaves the secret in the records, and in a child of each kind. */
