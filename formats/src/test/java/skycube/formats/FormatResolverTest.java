@@ -54,6 +54,16 @@ class FormatResolverTest {
         assertThat(format(name).parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+    traefik | 2027-01-04T17:00:05Z FRA-edge1 traefik[1]: {"StartUTC":"2027-01-04T17:00:05Z","RequestHost":"a.b","RequestPath":"/x","DownstreamStatus":200,"Duration":1}
+    envoy-json | 2027-01-04T17:00:05Z\tenvoy\t{"start_time":"2027-01-04T17:00:05Z","authority":"a.b","path":"/x","response_code":200,"duration":1}
+    envoy-json | 2027-01-04T17:00:05Z\tinfo\t{"start_time":"2027-01-04T17:00:05Z","authority":"a.b","path":"/x","response_code":200,"duration":1}
+    """)
+    void aRequestBehindAnAgentsPrefixIsNoMessage(String name, String line) {
+        assertThat(format(name).parse(line.getBytes(UTF_8))).isInstanceOf(ParsedLine.Request.class);
+    }
+
     @Test
     void aFieldThatWasAppendedToEnvoysDoesNotShiftTheDomain() {
         String line = """
