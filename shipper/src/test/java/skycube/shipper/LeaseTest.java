@@ -330,6 +330,22 @@ class LeaseTest extends TimedLogFixture {
     }
 
     @Test
+    void itClaimsNoTimeOfALineThatARotatedFileGainedBeforeItWasCompressed() throws Exception {
+        ship();
+        for (int line = 0; line < 4 * Compression.XZ.stepBytes() / 100_000; line++) {
+            request(log, secondsAgo(200), "/%0100000d".formatted(line));
+        }
+        Files.move(log, rotated(1));
+        Files.createFile(log);
+        ship();
+        serve(rotated(1), secondsAgo(100), 1);
+        FileTools.compress(rotated(1), Compression.XZ);
+        checkEachClaim();
+
+        whileFollowing(() -> await(() -> !claimsOfUnsentLines.isEmpty() || site.saved.size() == written.size()));
+    }
+
+    @Test
     void linesFromAClockThatIsAheadDoNotMoveTheLeaseOverTheBacklogBehindThem() throws Exception {
         ship();
         for (int line = 0; line < 600; line++) {

@@ -46,9 +46,11 @@ final class OldestUnreadTimeFinder {
         long oldest = lookMillis;
         for (LogFile file : unfinished) {
             Optional<FileProgress> text = table.withFirstRecordOf(file);
-            // Each night's archive takes minutes to compare with its finished text. That must not hold the finals.
+            // Each night's archive takes minutes to compare with its finished text. That holds the finals
+            // only if the shipper has not seen the file's end.
             if (!file.isCompressed()
-                    || text.map(OldestUnreadTimeFinder::mayHaveMore).orElse(true)) {
+                    || text.map(known -> mayHaveMore(known) || known.mayHaveGrownUnseen())
+                            .orElse(true)) {
                 oldest = Math.min(oldest, nextIn(file, text));
             }
         }

@@ -70,6 +70,9 @@ public final class FileProgress {
     /** Whether this run has given up the search for its file. It is not stored. */
     private boolean isSearchPutOff;
 
+    /** Whether this run has read its file. It is not stored. */
+    private boolean isReadInThisRun;
+
     /** The argument through which the text was written, or else first found. */
     private String log = "";
 
@@ -175,7 +178,13 @@ public final class FileProgress {
                         .isPresent();
     }
 
+    /** Whether a server may have added to its file, rotated or not, while the shipper was stopped. */
+    public boolean mayHaveGrownUnseen() {
+        return !isReadInThisRun && !skipsTheRest();
+    }
+
     public void readIn(LogFile file, boolean hasMore) {
+        isReadInThisRun = true;
         if (file.hasName()) {
             ListedFile listed = file.listed();
             isSearchPutOff = false;
