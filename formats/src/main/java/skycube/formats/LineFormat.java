@@ -32,6 +32,11 @@ public interface LineFormat {
                 .findFirst();
     }
 
+    /** Whether the line may name the columns of later ones, in some format. */
+    static boolean mayBeHeader(byte[] line) {
+        return new String(line, ISO_8859_1).contains(W3cExtendedLayout.HEADER);
+    }
+
     /** @param text a line that is not blank, without its end or a byte order mark */
     ParsedLine parseText(byte[] text);
 
@@ -51,8 +56,8 @@ public interface LineFormat {
     }
 
     /**
-     * Header lines that make another reader of this format name the columns as this one does now. It is empty for a format
-     * whose lines never depend on earlier ones.
+     * Lines that make another reader forget its headers, and know those that this one has seen. The format's own names are
+     * not among them, since those may yet be mended. It is empty only for a format whose lines never depend on earlier ones.
      */
     default List<String> headers() {
         return List.of();
@@ -72,7 +77,7 @@ public interface LineFormat {
 
     /** Quicker than {@link #parse}, for a caller that wants only the {@link #headers}. */
     default void noteIfHeader(byte[] line) {
-        if (new String(line, ISO_8859_1).contains(W3cExtendedLayout.HEADER)) {
+        if (mayBeHeader(line)) {
             parse(line);
         }
     }

@@ -10,7 +10,7 @@ public sealed interface ParsedLine {
      * @param isOtherLayout whether no request could have made the server write this line in the expected layout
      */
     record Misfit(String reason, boolean isOtherLayout) implements ParsedLine {
-        static Misfit ofLayout(String reason) {
+        public static Misfit ofLayout(String reason) {
             return new Misfit(reason, true);
         }
 

@@ -63,7 +63,7 @@ public final class Shipper implements Closeable {
         rejected = new RejectedLineStore(options.state(), checkpoint);
         rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = rejectedLines.holdsLease();
-        logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations());
+        logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations(), checkpoint.headersByLog());
         assembler = new BatchAssembler(logs::readerFor, sending.oldLines(), checkpoint.acceptance());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));

@@ -27,6 +27,35 @@ class FieldsHeaderTest extends ShippingFixture {
     }
 
     @Test
+    void aHeaderOutlastsItsFileAndARestart() throws Exception {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        Files.writeString(
+                log,
+                "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n2027-01-04\t17:00:00\t200\t512\ta.b\t/0\n");
+        ship();
+        Files.delete(log);
+        Files.writeString(log, "2027-01-04\t17:00:01\t200\t512\ta.b\t/1\n");
+        format = format.fresh();
+
+        assertThat(ship()).isEmpty();
+
+        assertThat(site.records()).hasSize(2);
+    }
+
+    @Test
+    void keptLinesWithoutAHeaderAreReadByTheMendedLayout() throws Exception {
+        Files.writeString(log, "2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n");
+        for (String names : List.of("x-host-header sc-bytes sc-status", "sc-status sc-bytes x-host-header")) {
+            Path file = Files.writeString(
+                    home.resolve("own.format"), "like = cloudfront\nlayout = tabs date time " + names + " cs-uri-stem");
+            format = FormatResolver.of(file.toString(), Optional.empty(), Map.of());
+            ship();
+        }
+
+        assertThat(site.records()).singleElement().asString().contains("\"status\":200,\"bytes\":512");
+    }
+
+    @Test
     void logsWithAsManyColumnsInAnotherOrderAreEachReadByTheirOwnHeaderAlsoAmongKeptLines() throws Exception {
         Path other = log.resolveSibling("other.log");
         arguments = List.of(log, other);

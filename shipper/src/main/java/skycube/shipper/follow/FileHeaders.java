@@ -1,9 +1,9 @@
 package skycube.shipper.follow;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
@@ -23,19 +23,30 @@ final class FileHeaders {
     private final Map<FileProgress, Known> byText = new WeakHashMap<>();
 
     /** A file that begins without a header goes on from its log's last one. */
-    private final Map<String, List<String>> byLog = new HashMap<>();
+    private final Map<String, List<String>> byLog;
 
-    FileHeaders(LineFormat format) {
+    /** @param byLog the last headers of each log, which this keeps up to date */
+    FileHeaders(LineFormat format, Map<String, List<String>> byLog) {
         this.format = format;
+        this.byLog = byLog;
     }
 
-    /** @param files each log's in the order of their age */
+    /**
+     * Looks for the headers of each log of which this format knows none.
+     *
+     * @param files each log's in the order of their age
+     */
     void readBeginnings(List<LogFile> files) throws IOException {
-        for (LogFile file : format.headers().isEmpty() ? List.<LogFile>of() : files) {
+        List<String> none = format.fresh().headers();
+        byLog.values().removeIf(stored -> format.after(stored).headers().equals(none));
+        Set<String> known = Set.copyOf(byLog.keySet());
+        for (LogFile file : files) {
             String log = file.listed().log().toString();
-            LineFormat reader = readerFor(log);
-            search(file, BEGINNING_BYTES, reader);
-            byLog.put(log, reader.headers());
+            if (!none.isEmpty() && !known.contains(log)) {
+                LineFormat reader = readerFor(log);
+                search(file, BEGINNING_BYTES, reader);
+                byLog.put(log, reader.headers());
+            }
         }
     }
 

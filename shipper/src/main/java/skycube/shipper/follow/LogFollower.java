@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
 
 /**
- * The half of the shipper that reads. It updates the checkpoint's progress and locations of files, and leaves saving
+ * The half of the shipper that reads. It updates the checkpoint's progress, locations and headers, and leaves saving
  * them to its caller.
  */
 public final class LogFollower implements Closeable {
@@ -64,13 +65,19 @@ public final class LogFollower implements Closeable {
     private final Set<Path> newLogs;
     private final List<FileFingerprints.Reread> begunInOtherFormat = new ArrayList<>();
 
-    public LogFollower(FollowOptions options, ProgressTable progress, LogLocations locations) throws IOException {
+    public LogFollower(
+            FollowOptions options,
+            ProgressTable progress,
+            LogLocations locations,
+            Map<String, List<String>> headersByLog)
+            throws IOException {
         this.options = options;
         this.progress = progress;
 
         logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
         earlierLogs = Set.copyOf(locations.logs().keySet());
         locations.logs().keySet().retainAll(logs);
+        headersByLog.keySet().removeIf(log -> !logs.contains(Path.of(log)));
         for (var log : locations.logs().entrySet()) {
             MissedSymlinkTargetFinder.addTo(log.getValue(), log.getKey(), options.whenUnsure());
         }
@@ -80,7 +87,7 @@ public final class LogFollower implements Closeable {
         oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
         missingLines = new MissingLinesReporter(progress);
         newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
-        headers = new FileHeaders(options.format());
+        headers = new FileHeaders(options.format(), headersByLog);
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
