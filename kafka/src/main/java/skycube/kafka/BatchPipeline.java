@@ -1,11 +1,10 @@
 package skycube.kafka;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -64,12 +63,19 @@ final class BatchPipeline {
     private void commit(Map<TopicPartition, PartitionFeed> changed) {
         // Records do not carry their topic's id, so it is checked between fetching and committing them.
         String topicId = topic.requireUnchanged().id();
+        var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+        changed.forEach((partition, feed) -> {
+            OffsetAndMetadata next = feed.progress().toOffset(topicId);
+            // A member that only confirms an obstacle leaves the offset as it found it, so an older release can go on.
+            offsets.put(
+                    partition,
+                    feed.hasMovedSinceCommit()
+                            ? next
+                            : committer.stored(partition).orElse(next));
+        });
         try {
             committer.commit(
-                    changed.entrySet().stream()
-                            .collect(toMap(
-                                    Map.Entry::getKey,
-                                    feed -> feed.getValue().progress().toOffset(topicId))),
+                    offsets,
                     changed.values().stream()
                             .flatMap(feed -> feed.rejected().stream())
                             .toList());

@@ -140,8 +140,13 @@ final class PartitionFeed {
         }
     }
 
+    /** Headers alone do not count, since they can be searched for again. */
+    boolean hasMovedSinceCommit() {
+        return !progress.withHeaders(committed.headers()).equals(committed);
+    }
+
     boolean needsCommit() {
-        return !progress.equals(committed) || (obstacle != null && !isObstacleConfirmed);
+        return hasMovedSinceCommit() || (obstacle != null && !isObstacleConfirmed);
     }
 
     void onCommitted() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import skycube.shipper.delivery.Batch;
+import skycube.shipper.delivery.BatchVerdict;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
@@ -24,6 +25,9 @@ final class PartitionLease {
     /** The most by which this machine's clock can be ahead of the site's. */
     private long aheadMillis;
 
+    /** The site ignores a renewal with a lower number. */
+    private long leastSequence;
+
     /** @param delay how long after their time records may be written */
     PartitionLease(String producer, Duration delay, RetryingSender sender) {
         this.producer = producer;
@@ -31,15 +35,35 @@ final class PartitionLease {
         this.sender = sender;
     }
 
-    /** @param caughtUpMillis a time at which the partition had no record beyond that progress, or {@link LeaseTime#UNKNOWN} */
-    void renew(Progress progress, long caughtUpMillis) throws InterruptedException {
-        learnFrom(sender.changeLease(
-                new LeaseChange(producer, progress.done() + 1, claim(caughtUpMillis, Stream.of())), true));
+    /**
+     * A lease that was ended, as by {@code --once}, can be taken again only with a higher number, although the partition's
+     * offset may be the same. The site keeps that number for the partition's later members.
+     */
+    void take(Progress progress) throws InterruptedException {
+        var leastAtSite = new SiteCounter(producer + "-lease", sender);
+        long endedWith = new SiteCounter(producer, sender).read();
+        if (endedWith > progress.done() && endedWith < Long.MAX_VALUE) {
+            leastAtSite.raiseTo(endedWith + 1);
+        }
+        leastSequence = leastAtSite.read();
+        renew(progress, LeaseTime.UNKNOWN);
     }
 
-    /** A batch of which the site has saved nothing does not renew the lease. */
-    void renewInPlaceOf(Batch batch) throws InterruptedException {
-        learnFrom(sender.changeLease(new LeaseChange(producer, batch.sequence(), batch.sentThroughMillis()), true));
+    /** @param caughtUpMillis a time at which the partition had no record beyond that progress, or {@link LeaseTime#UNKNOWN} */
+    void renew(Progress progress, long caughtUpMillis) throws InterruptedException {
+        renew(progress.done() + 1, claim(caughtUpMillis, Stream.of()));
+    }
+
+    private void renew(long sequence, OptionalLong sentThroughMillis) throws InterruptedException {
+        learnFrom(sender.changeLease(
+                new LeaseChange(producer, Math.max(sequence, leastSequence), sentThroughMillis), true));
+    }
+
+    /** A batch of which the site has saved nothing does not renew the lease, nor does one whose number is too low. */
+    void renewUnlessDoneBy(Batch batch, BatchVerdict.Receipt receipt) throws InterruptedException {
+        if (!receipt.hasSavedAny() || batch.sequence() < leastSequence) {
+            renew(batch.sequence(), batch.sentThroughMillis());
+        }
     }
 
     /** The time for a batch to carry. */

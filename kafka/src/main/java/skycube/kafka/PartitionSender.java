@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineFormat;
+import skycube.formats.ParsedLine;
 import skycube.shipper.accounting.BodyWriter;
 import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.BatchVerdict;
-import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.refusal.ShipperStopException;
 
@@ -86,7 +86,7 @@ final class PartitionSender {
         if (!(atSite.reconcile(committed, site, history::rejectedTo).orElse(null) instanceof Progress progress)) {
             return Outcome.refusal(committed, StopReasons.siteIsAhead(producer, committed));
         }
-        lease.renew(progress, LeaseTime.UNKNOWN);
+        lease.take(progress);
         return new Outcome(PartitionHeaders.completed(progress, format, history));
     }
 
@@ -114,16 +114,16 @@ final class PartitionSender {
         note(progress);
         LineFormat reader = format.after(progress.headers());
         Batch batch = batchOf(progress, taken.records(), reader, caughtUpMillis);
-        var after = new Progress(
-                progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), PartitionHeaders.of(reader));
+        var after = new Progress(progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), reader.headers());
         try {
             return switch (deliverOnceInService(batch)) {
                 case BatchVerdict.Receipt receipt -> {
-                    if (!receipt.hasSavedAny()) {
-                        lease.renewInPlaceOf(batch);
-                    }
+                    lease.renewUnlessDoneBy(batch, receipt);
                     yield new Outcome(
-                            after, taken.records().size(), rejectedAmong(taken.records(), batch, receipt), null);
+                            after,
+                            taken.records().size(),
+                            rejectedAmong(progress, taken.records(), batch, receipt),
+                            null);
                 }
                 case BatchVerdict.OutOfService(String detail, boolean _) ->
                     new Outcome(
@@ -147,10 +147,20 @@ final class PartitionSender {
     private Batch batchOf(
             Progress progress, List<ConsumerRecord<byte[], byte[]>> records, LineFormat reader, long caughtUpMillis) {
         var body = new BodyWriter();
-        records.forEach(record -> body.add(reader.parse(lineOf(record))));
+        records.forEach(record -> body.add(parse(record, reader)));
         LineFormat timeReader = format.after(progress.headers());
-        Stream<Long> times = records.stream().flatMap(record -> timeReader.millisOfLine(lineOf(record)).stream());
+        Stream<Long> times = records.stream()
+                .flatMap(record -> RejectedRecord.readerOf(record, timeReader).millisOfLine(lineOf(record)).stream());
         return new Batch(producer, progress.batchEnd(), site, body.compress(), lease.claim(caughtUpMillis, times));
+    }
+
+    /** A header that this format has no use for is kept, since the rejected records after it need it. */
+    private static ParsedLine parse(ConsumerRecord<byte[], byte[]> record, LineFormat reader) {
+        byte[] line = lineOf(record);
+        ParsedLine parsed = RejectedRecord.readerOf(record, reader).parse(line);
+        return parsed instanceof ParsedLine.NoRequest && reader.headers().isEmpty() && LineFormat.mayBeHeader(line)
+                ? ParsedLine.Misfit.ofLayout("a #Fields line needs a format whose layout is tabs")
+                : parsed;
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
@@ -164,14 +174,25 @@ final class PartitionSender {
     }
 
     private List<RejectedRecord> rejectedAmong(
-            List<ConsumerRecord<byte[], byte[]>> records, Batch batch, BatchVerdict.Receipt receipt) {
+            Progress progress,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            Batch batch,
+            BatchVerdict.Receipt receipt) {
         var rejected = new ArrayList<RejectedRecord>();
         if (receipt.rejectedCount() > 0 || receipt.hasUncounted()) {
             var fates = new ReceiptLineOutcomes(batch.body(), receipt);
+            LineFormat reader = format.after(progress.headers());
             for (int index = 0; index < records.size(); index++) {
+                ConsumerRecord<byte[], byte[]> record = records.get(index);
                 ReceiptLineOutcomes.Fate fate = fates.of(index + 1);
                 if (fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT) {
-                    rejected.add(new RejectedRecord(records.get(index), producer, fate.reason()));
+                    rejected.add(new RejectedRecord(
+                            record,
+                            producer,
+                            fate.reason(),
+                            RejectedRecord.readerOf(record, reader).headers()));
+                } else if (fate.kind() == ReceiptLineOutcomes.Kind.NO_REQUEST) {
+                    reader.noteIfHeader(lineOf(record));
                 }
             }
         }

@@ -3,6 +3,8 @@ package skycube.kafka;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -39,6 +41,10 @@ final class ProgressCommitter implements AutoCloseable {
     /** Shows at the start, and not at the first bad record, whether the brokers allow transactions. */
     void connect() {
         producer();
+    }
+
+    Optional<OffsetAndMetadata> stored(TopicPartition partition) {
+        return Optional.ofNullable(consumer.committed(Set.of(partition)).get(partition));
     }
 
     /** @throws KafkaException if the commit may or may not have been made */

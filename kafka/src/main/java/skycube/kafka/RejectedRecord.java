@@ -3,23 +3,27 @@ package skycube.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
+import skycube.formats.LineFormat;
 
 /**
  * A record that does not count, because it does not fit the format or the site has rejected it.
  *
  * @param producer its partition's name at the site, which also tells the group and the topic's id
+ * @param fields the {@linkplain LineFormat#headers lines that name its columns}
  */
-record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, String reason) {
+record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, String reason, List<String> fields) {
     static final int BEGINNING_BYTES = 1_000;
 
     private static final String ORIGIN = "skycube-origin";
     private static final String PRODUCER = "skycube-producer";
+    private static final String FIELDS = "skycube-fields";
     private static final Pattern OFFSET = Pattern.compile("@(\\d{1,18})$");
 
     record Source(String producer, long offset) {}
@@ -30,6 +34,12 @@ record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, St
         return offset.find()
                 ? Optional.of(new Source(headerOf(copy, PRODUCER), Long.parseLong(offset.group(1))))
                 : Optional.empty();
+    }
+
+    /** A record of the rejected topic brings the names of its columns along. Any other has those of its partition. */
+    static LineFormat readerOf(ConsumerRecord<byte[], byte[]> record, LineFormat ofPartition) {
+        String fields = headerOf(record, FIELDS);
+        return fields.isEmpty() ? ofPartition : ofPartition.after(fields.lines().toList());
     }
 
     String origin() {
@@ -57,6 +67,9 @@ record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, St
                 .add(ORIGIN, origin().getBytes(UTF_8))
                 .add("skycube-reason", reason.getBytes(UTF_8))
                 .add(PRODUCER, producer.getBytes(UTF_8));
+        if (!fields.isEmpty()) {
+            copy.headers().add(FIELDS, String.join("\n", fields).getBytes(UTF_8));
+        }
         return copy;
     }
 

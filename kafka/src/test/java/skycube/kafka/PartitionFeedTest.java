@@ -26,10 +26,13 @@ import skycube.shipper.delivery.RetryingSender;
 class PartitionFeedTest {
     private static final long FIRST_MILLIS = 1_699_000_000_000L;
     private static final RetryingSender.Reply RECEIPT = new RetryingSender.Reply(200, "{\"rejected_count\":0}", 0);
+    private static final RetryingSender.Reply REJECTION =
+            new RetryingSender.Reply(400, "{\"rejected_count\":1,\"rejected_lines\":[[1,1]]}", 0);
 
     private final List<Batch> sent = new ArrayList<>();
     private final List<ConsumerRecord<byte[], byte[]>> earlierRecords = new ArrayList<>();
     private RetryingSender.Reply reply = RECEIPT;
+    private boolean rejectsAll;
     private LineFormat format = LineFormat.JSON;
 
     @Test
@@ -128,10 +131,40 @@ class PartitionFeedTest {
         assertThat(new String(Zstd.decompress(batch.body()), UTF_8)).contains("\"bytes\":512");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"cloudfront", "json"})
+    void aRejectedRecordIsLaterReadByItsOwnHeader(String firstFormat) throws InterruptedException {
+        format = FormatResolver.of(firstFormat, Optional.empty(), Map.of());
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        var kept = new ArrayList<RejectedRecord>();
+        rejectsAll = true;
+        for (String line : List.of(
+                "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem",
+                "2023-11-04\t17:00:00\t200\t512\ta.b\t/x")) {
+            sendNext(first, line);
+            kept.addAll(first.rejected());
+        }
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed second = resumed(Progress.at(0, "fra"));
+        for (int offset = 0; offset < kept.size(); offset++) {
+            var copy = kept.get(offset).copyFor("rejected");
+            var fetched = new ConsumerRecord<>(copy.topic(), 0, offset, copy.key(), copy.value());
+            copy.headers().forEach(fetched.headers()::add);
+            second.onFetched(List.of(fetched), new OffsetAndMetadata(offset + 1));
+        }
+        second.cutBatch(Long.MAX_VALUE, true);
+
+        assertThat(new String(Zstd.decompress(commitAndSend(second).body()), UTF_8))
+                .contains("\"bytes\":512");
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         RetryingSender.Destination site = batch -> {
             sent.add(batch);
-            return batch.sequence() == 0 ? RECEIPT : reply;
+            if (batch.sequence() == 0) {
+                return RECEIPT;
+            }
+            return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
         };
         var history = new PartitionSender.History() {
             @Override

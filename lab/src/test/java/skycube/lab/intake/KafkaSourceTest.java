@@ -1,10 +1,12 @@
 package skycube.lab.intake;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Digest;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
@@ -197,6 +200,7 @@ class KafkaSourceTest {
     @Test
     void neitherTheLeaseNorOnceGetsPastRecordsBehindAnOpenTransaction() throws Exception {
         broker.createTopic("open", 2);
+        assertThat(exitCodeOf("open", "--once")).isZero(); // So the leases must be taken again at the same offsets.
         try (var producer = broker.transactionalProducer()) {
             producer.beginTransaction();
             producer.send(new ProducerRecord<>("open", 0, null, "aborted")).get();
@@ -282,6 +286,55 @@ class KafkaSourceTest {
 
         assertThat(numbersOf(saved("moved"))).containsExactly(4, 5, 6, 7, 8, 9);
         assertThat(folder.resolve("output.log")).content().contains("skycube lease end gru kafka-moved-");
+    }
+
+    @Test
+    void aBatchThatTheLastReleaseLeftUnderWayCountsOnceAndItsOffsetOutlastsARefusal() throws Exception {
+        broker.createTopic("upgraded", 1);
+        write("upgraded", 0, 0, 10);
+        var partition = new TopicPartition("upgraded", 0);
+        var ofLastRelease = Map.of(partition, new OffsetAndMetadata(2, "skycube 6 s0"));
+        broker.admin()
+                .alterConsumerGroupOffsets("skycube-upgraded", ofLastRelease)
+                .all()
+                .get();
+        saveAsLastRelease("upgraded", 2, 6);
+
+        assertThat(exitCodeOf("upgraded", "--once", "--format=envoy")).isEqualTo(2);
+        assertThat(broker.admin()
+                        .listConsumerGroupOffsets("skycube-upgraded")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEqualTo(ofLastRelease);
+        assertThat(exitCodeOf("upgraded", "--once")).isZero();
+
+        assertThat(numbersOf(saved("upgraded"))).containsExactly(2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    /** Saves a batch of the topic's first partition, under the name and number that release 0.2.0 gave it. */
+    private static void saveAsLastRelease(String topic, int from, int to) throws Exception {
+        var id = broker.admin()
+                .describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .values()
+                .iterator()
+                .next()
+                .topicId();
+        String producer = "kafka-%s-%016x-0".formatted(topic, Digest.of(id + " skycube-" + topic));
+        String lines = broker.valuesOf(topic).subList(from, to).stream()
+                .map(value -> value.replace('\n', ' ') + "\n")
+                .collect(joining());
+        NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
+        Wait.until(
+                "the receipt",
+                PATIENCE,
+                () -> node.send(node.request("/v1/records")
+                                .header("Content-Type", "application/x-ndjson")
+                                .header("Skycube-Producer", producer)
+                                .header("Skycube-Sequence", Integer.toString(to))
+                                .POST(BodyPublishers.ofString(lines)))
+                        .isOk());
     }
 
     /** Returns the exit code, and then the output. */
