@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.postgres.protocol.ArrayParameters;
@@ -107,7 +108,7 @@ final class PreparedStatements {
         }
 
         @Override
-        public List<Parameter> elements(ParameterUse use) {
+        public Optional<List<Parameter>> elements(ParameterUse use) {
             int index = use.index();
             return ArrayParameters.elements(
                     bind.values().get(index), types.get(index), bind.formats().isBinary(index));

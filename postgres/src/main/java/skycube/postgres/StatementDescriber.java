@@ -71,15 +71,12 @@ record StatementDescriber(
             return of.given
                     .map(values -> values.single(use))
                     .filter(value -> value.text() != null)
-                    .orElseGet(() -> example(
-                            use.isCastToArray()
-                                    ? PgType.UNKNOWN
-                                    : sent.isText() ? use.castType().orElse(sent) : sent));
+                    .orElseGet(() -> example(sent.isText() ? use.castType().orElse(sent) : sent));
         }
 
         @Override
-        public List<Parameter> elements(ParameterUse use) {
-            return List.of(example(PgType.UNKNOWN));
+        public Optional<List<Parameter>> elements(ParameterUse use) {
+            return Optional.empty();
         }
 
         private Parameter example(PgType type) {

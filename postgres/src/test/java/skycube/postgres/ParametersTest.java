@@ -48,6 +48,10 @@ class ParametersTest {
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
             count(*) FROM requests WHERE bytes = ?; 7.4; 0
+            count(*) FROM requests WHERE bytes < ?::numeric * 1024 * 1024 * 1024; 3; 100
+            count(*) FROM requests WHERE bytes * 10 > ?::numeric * 1000.0; 0.3333333333333333; 66
+            sum(bytes) * (?)::numeric FROM requests; 0.0002; 0.99
+            ?::numeric[] = [0.0001], len(?::text[]); {0.0002} {}; f|0
             '1.50' = ?, ?; 1.5 0.50; f|0.50
             quantile_disc(bytes, ?), '1.50' = ?, '2.5' LIKE ? FROM requests; 0.5 1.5 2.5; 49|f|t
             count(*) FROM requests WHERE bytes = ANY(?::numeric[]); {7.0004,8}; 1
@@ -59,6 +63,14 @@ class ParametersTest {
         try (var connection = port.connect(UNTYPED);
                 var statement = connection.prepareStatement("SELECT " + sql)) {
             assertThat(run(statement, (Object[]) values.split(" "))).containsExactly(row);
+        }
+    }
+
+    @Test
+    void aNumberThatASimpleQueryCastsKeepsItsParentheses() throws SQLException {
+        try (var connection = port.connect("preferQueryMode=simple");
+                var statement = connection.prepareStatement("VALUES ('1.5'::float8), ('2.5'::float8)")) {
+            assertThat(run(statement)).containsExactly("1.5", "2.5");
         }
     }
 

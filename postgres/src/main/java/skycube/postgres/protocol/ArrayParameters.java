@@ -3,6 +3,7 @@ package skycube.postgres.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,18 @@ public final class ArrayParameters {
 
     private ArrayParameters() {}
 
-    /** @param oid the array's, or 0 if the client left the type open */
-    public static List<Parameter> elements(byte @Nullable [] value, int oid, boolean isBinary) {
-        if (value == null) {
-            return List.of(new Parameter(null, PgType.UNKNOWN));
-        }
-        return isBinary
-                ? ofBinary(new MessageFieldReader(value))
-                : ofText(MessageFieldReader.utf8(value).strip(), ELEMENT_TYPES.getOrDefault(oid, PgType.UNKNOWN));
+    /**
+     * It is empty for an array that is null.
+     *
+     * @param oid the array's, or 0 if the client left the type open
+     */
+    public static Optional<List<Parameter>> elements(byte @Nullable [] value, int oid, boolean isBinary) {
+        return Optional.ofNullable(value)
+                .map(bytes -> isBinary
+                        ? ofBinary(new MessageFieldReader(bytes))
+                        : ofText(
+                                MessageFieldReader.utf8(bytes).strip(),
+                                ELEMENT_TYPES.getOrDefault(oid, PgType.UNKNOWN)));
     }
 
     /** It has the number of dimensions, a flag for nulls and the elements' type; each dimension's length and start; then the elements. */

@@ -18,6 +18,12 @@ public record Parameter(@Nullable String text, PgType type) {
     /** DuckDB's widest decimal has so many. */
     private static final int MAX_DIGITS = 38;
 
+    /** From this width on, DuckDB gives a product or sum the width that it needs. */
+    private static final int WIDE_DIGITS = 19;
+
+    /** A fraction with so many digits was most likely computed as a double. Two of them would fill the widest decimal. */
+    private static final int DOUBLE_DIGITS = 14;
+
     public Parameter {
         if (text != null && text.indexOf('\0') >= 0) {
             throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.error(
@@ -58,12 +64,23 @@ public record Parameter(@Nullable String text, PgType type) {
         };
     }
 
-    /** DuckDB gives a number without quotes as many places as it has, while its DECIMAL has three. */
+    /** As {@link #sql}, but a number that is whole or exact has no cast, and so the narrowest type that holds it. */
+    public String bareSql() {
+        boolean isExact = type == PgType.NUMERIC || (type.isInteger() && spellsInteger());
+        return isExact && text != null && text.matches("-?\\d{1,18}(\\.\\d{1,18})?") ? text : sql();
+    }
+
+    /** DuckDB's plain DECIMAL has three places. A number without a cast has them all, but soon overflows in a product. */
     private String decimal(String digits) {
         if (spellsNumber() && digits.length() < 4 * MAX_DIGITS) {
-            String plain = new BigDecimal(digits.strip()).toPlainString();
-            if (plain.chars().filter(Character::isDigit).count() <= MAX_DIGITS) {
-                return "(" + plain + ")";
+            var number = new BigDecimal(digits.strip());
+            int places = Math.max(0, number.stripTrailingZeros().scale());
+            int width = Math.max(WIDE_DIGITS, Math.max(1, number.precision() - number.scale()) + places);
+            boolean isDouble = Math.min(places, number.precision()) >= DOUBLE_DIGITS
+                    && number.compareTo(BigDecimal.valueOf(number.doubleValue())) == 0;
+            if (width <= MAX_DIGITS && !isDouble) {
+                String wideType = places == 0 ? "HUGEINT" : "DECIMAL(" + width + "," + places + ")";
+                return "CAST('" + number.stripTrailingZeros().toPlainString() + "' AS " + wideType + ")";
             }
         }
         return as(PgType.FLOAT8).sql();

@@ -19,10 +19,6 @@ import skycube.postgres.protocol.PgType;
 public record InlinedParameters(Statement statement, List<Parameter> values) implements ParameterFiller.Values {
     private static final Set<PgType> FRACTIONS = Set.of(PgType.NUMERIC, PgType.FLOAT4, PgType.FLOAT8);
 
-    /** After any other name, a parenthesis may belong to a call or a list. */
-    private static final Set<String> WORDS_BEFORE_VALUES =
-            Set.of("select", "where", "having", "and", "or", "between", "when", "then", "else");
-
     /** @param written it has no parameters of its own */
     public static InlinedParameters of(Statement written) {
         var tokens = new ArrayList<Token>();
@@ -31,10 +27,16 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
             Token token = written.at(place);
             if (valueAt(written, place).orElse(null) instanceof Parameter value) {
                 values.add(value);
-                token = new Token(Token.Kind.PARAMETER, token.before(), "$" + values.size());
+                var parameter = new Token(Token.Kind.PARAMETER, token.before(), "$" + values.size());
                 place = written.closing(place);
+                // A number's parentheses may be those of a call or a row.
+                tokens.addAll(
+                        FRACTIONS.contains(value.type())
+                                ? List.of(token, parameter, written.at(place))
+                                : List.of(parameter));
+            } else {
+                tokens.add(token);
             }
-            tokens.add(token);
         }
         return new InlinedParameters(new Statement(tokens), values);
     }
@@ -45,14 +47,13 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
     }
 
     @Override
-    public List<Parameter> elements(ParameterUse use) {
+    public Optional<List<Parameter>> elements(ParameterUse use) {
         return ArrayParameters.elements(
                 single(use).text() instanceof String text ? text.getBytes(UTF_8) : null, 0, false);
     }
 
     private static Optional<Parameter> valueAt(Statement statement, int place) {
-        Token before = statement.at(place - 1);
-        if (!statement.has(place, "(") || (before.isName() && !WORDS_BEFORE_VALUES.contains(before.value()))) {
+        if (!statement.has(place, "(")) {
             return Optional.empty();
         }
         Token literal = statement.at(place + 1);

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
@@ -17,8 +17,8 @@ public final class ParameterFiller implements TokenRewriteRule {
     public interface Values {
         Parameter single(ParameterUse use);
 
-        /** An array that is null has one element, which is null. */
-        List<Parameter> elements(ParameterUse use);
+        /** It is empty for an array that is null. */
+        Optional<List<Parameter>> elements(ParameterUse use);
     }
 
     /** Decides about a text that spells a fraction, where the tokens do not tell whether a text or a number is wanted. */
@@ -44,23 +44,31 @@ public final class ParameterFiller implements TokenRewriteRule {
     }
 
     private String single(Statement statement, int place, ParameterUse use) {
-        Parameter value = values.single(use);
         if (use.isCastToArray()) {
-            return "CAST(" + value.sql() + " AS " + use.cast() + "[])";
+            return array(use, place);
         }
+        Parameter value = values.single(use);
         boolean isCount = statement.has(place - 1, "limit") || statement.has(place - 1, "offset");
         if (isCount && value.spellsInteger()) {
             return String.valueOf(value.text()); // The sites' dialect has a count bare.
         }
         if (use.cast().isEmpty() && value.type().isText() && value.spellsNumber()) {
             if (isArithmetic(statement.at(place - 1)) || isArithmetic(statement.at(use.end()))) {
-                return value.as(PgType.NUMERIC).sql();
+                Parameter number = value.as(PgType.NUMERIC);
+                return value.spellsInteger() ? "(" + number.bareSql() + ")" : number.sql();
             }
             if (isCount) {
                 return value.as(PgType.INT8).sql();
             }
         }
-        return constant(value, use, fraction -> fractions.read(fraction, place));
+        return constant(value, use, place, Parameter::sql);
+    }
+
+    private String array(ParameterUse use, int place) {
+        Optional<List<Parameter>> elements = values.elements(use);
+        return elements.filter(some -> !some.isEmpty())
+                .map(some -> "[" + constants(some, use, place, Parameter::sql) + "]")
+                .orElseGet(() -> "CAST(" + (elements.isPresent() ? "[]" : "NULL") + " AS " + use.cast() + "[])");
     }
 
     /** Drivers send a list of values as {@code = ANY($1)} or {@code <> ALL($1)}, perhaps with a cast such as {@code ::text[]}. */
@@ -84,25 +92,29 @@ public final class ParameterFiller implements TokenRewriteRule {
     }
 
     private String test(boolean isIn, ParameterUse use, int place) {
-        List<Parameter> elements = values.elements(use);
+        List<Parameter> elements = values.elements(use).orElse(List.of(new Parameter(null, PgType.UNKNOWN)));
         if (elements.isEmpty()) {
             // Nothing is among no values, not even a null. DuckDB's own ANY is a subquery, which sites cannot test.
             return isIn ? " IN (NULL) IS NOT NULL " : " IN (NULL) IS NULL ";
         }
-        return elements.stream()
-                .map(element -> counted(constant(element, use, fraction -> fractions.read(fraction, place))))
-                .collect(joining(", ", isIn ? " IN (" : " NOT IN (", ")"));
+        return (isIn ? " IN (" : " NOT IN (") + constants(elements, use, place, Parameter::bareSql) + ")";
     }
 
-    private static String constant(Parameter value, ParameterUse use, UnaryOperator<Parameter> ofFraction) {
+    private String constants(List<Parameter> elements, ParameterUse use, int place, Function<Parameter, String> toSql) {
+        return elements.stream()
+                .map(element -> counted(constant(element, use, place, toSql)))
+                .collect(joining(", "));
+    }
+
+    private String constant(Parameter value, ParameterUse use, int place, Function<Parameter, String> toSql) {
         if (use.cast().isEmpty()) {
             boolean isInDoubt = value.type().isText() && value.spellsNumber() && !value.spellsInteger();
-            return (isInDoubt ? ofFraction.apply(value) : value).sql();
+            return toSql.apply(isInDoubt ? fractions.read(value, place) : value);
         }
         return use.castType()
                 .filter(type ->
                         !type.isText() && (value.type().isText() || value.type() == type || type == PgType.NUMERIC))
-                .map(type -> value.as(type).sql())
+                .map(type -> toSql.apply(value.as(type)))
                 .orElseGet(() -> "CAST(" + value.sql() + " AS "
                         + use.castType().map(PgType::inDuckDb).orElse(use.cast()) + ")");
     }

@@ -16,19 +16,28 @@ public record ParameterUse(int index, int end, String cast, boolean isCastToArra
     private static final Set<String> FURTHER_WORDS_OF_TYPES =
             Set.of("precision", "varying", "year", "month", "day", "hour", "minute", "second", "to");
 
+    /** After any other name, a parenthesis may belong to a call or a list. */
+    private static final Set<String> WORDS_BEFORE_VALUES =
+            Set.of("select", "where", "having", "and", "or", "between", "when", "then", "else");
+
     /** The use that begins at that place, if any. */
     public static Optional<ParameterUse> at(Statement statement, int place) {
         if (statement.has(place, "cast", "(") && isParameter(statement, place + 2) && statement.has(place + 3, "as")) {
-            return withCast(statement, place + 2)
+            return withCast(statement, place + 2, place + 4)
                     .filter(use -> statement.has(use.end, ")"))
                     .map(use -> new ParameterUse(use.index, use.end + 1, use.cast, use.isCastToArray));
+        }
+        if (statement.has(place, "(") && isParameter(statement, place + 1) && statement.has(place + 2, ")", "::")) {
+            return Optional.of(statement.at(place - 1))
+                    .filter(before -> !before.isName() || WORDS_BEFORE_VALUES.contains(before.value()))
+                    .flatMap(_ -> withCast(statement, place + 1, place + 4));
         }
         if (!isParameter(statement, place)) {
             return Optional.empty();
         }
         return Optional.of(place)
                 .filter(_ -> statement.has(place + 1, "::"))
-                .flatMap(_ -> withCast(statement, place))
+                .flatMap(_ -> withCast(statement, place, place + 2))
                 .or(() -> Optional.of(new ParameterUse(indexAt(statement, place), place + 1, "", false)));
     }
 
@@ -37,9 +46,8 @@ public record ParameterUse(int index, int end, String cast, boolean isCastToArra
         return PgType.named(cast);
     }
 
-    /** The type begins two places after the parameter. */
-    private static Optional<ParameterUse> withCast(Statement statement, int parameter) {
-        int start = parameter + 2;
+    /** @param start where the type begins */
+    private static Optional<ParameterUse> withCast(Statement statement, int parameter, int start) {
         int end = start + 1;
         while (statement.at(end).kind() == Token.Kind.WORD
                 && FURTHER_WORDS_OF_TYPES.contains(statement.at(end).value())) {
