@@ -43,6 +43,24 @@ class FieldsHeaderTest extends ShippingFixture {
     }
 
     @Test
+    void aNewerFilesHeaderDoesNotNameTheColumnsOfAnOlderOne() throws Exception {
+        Path own = Files.writeString(
+                home.resolve("own.format"),
+                "like = cloudfront\nlayout = tabs date time sc-status sc-bytes x-host-header cs-uri-stem");
+        format = FormatResolver.of(own.toString(), Optional.empty(), Map.of());
+        Files.writeString(log, "2027-01-04\t17:00:00\t200\t512\ta.b\t/0\n");
+        ship();
+        Files.writeString(Files.move(log, rotated(1)), "2027-01-04\t17:00:01\t200\t512\ta.b\t/1\n", APPEND);
+        Files.writeString(
+                log,
+                "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem\n2027-01-04\t17:00:02\t512\t200\ta.b\t/2\n");
+
+        ship();
+
+        assertThat(site.records()).hasSize(3).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
+    }
+
+    @Test
     void keptLinesWithoutAHeaderAreReadByTheMendedLayout() throws Exception {
         Files.writeString(log, "2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n");
         for (String names : List.of("x-host-header sc-bytes sc-status", "sc-status sc-bytes x-host-header")) {

@@ -1,8 +1,10 @@
 package skycube.shipper.accounting;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,6 +28,9 @@ public final class BatchAssembler {
     private final LogAcceptanceStates acceptance;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
 
+    /** Lines that release 0.2.0 or another format has put into the backlog rest on the headers of earlier parts. */
+    private final Map<String, LineFormat> readers = new HashMap<>();
+
     /** @param newReader gives a reader of the format for a log */
     public BatchAssembler(
             Function<String, LineFormat> newReader, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
@@ -38,7 +43,7 @@ public final class BatchAssembler {
     public PendingBatch of(List<RawLineChunk> parts) {
         var body = new BodyWriter();
         for (RawLineChunk part : parts) {
-            LineFormat reader = part.formatOr(newReader.apply(part.log()));
+            LineFormat reader = part.formatOr(readers.computeIfAbsent(part.log(), newReader));
             LineBoundaries.forwards(part.lines()).forEach(line -> body.add(unlessSkipped(reader.parse(line), part)));
         }
         return new PendingBatch(body.compress(), parts, RawLineChunk.marksDue(parts));

@@ -123,6 +123,7 @@ public final class RejectedLinePolicy {
         for (RawLineChunk part : batch.parts()) {
             byte[] lines = part.lines();
             LineFormat reader = part.formatOr(format).fresh();
+            List<String> headers = List.of();
             List<String> keptHeaders = List.of();
             for (int at = 0, end; at < lines.length; at = end) {
                 end = LineBoundaries.end(lines, at);
@@ -131,10 +132,12 @@ public final class RejectedLinePolicy {
                     countedLines++;
                     acceptance.onGoodLine(part.log());
                 } else if (fate.kind() == ReceiptLineOutcomes.Kind.NO_REQUEST) {
-                    reader.noteIfHeader(Arrays.copyOfRange(lines, at, end));
+                    byte[] line = Arrays.copyOfRange(lines, at, end);
+                    reader.noteIfHeader(line);
+                    headers = LineFormat.mayBeHeader(line) ? reader.headers() : headers;
                 } else {
-                    if (!reader.headers().equals(keptHeaders)) {
-                        keptHeaders = reader.headers();
+                    if (!headers.equals(keptHeaders)) {
+                        keptHeaders = headers;
                         keptHeaders.forEach(header -> bad.add(RejectedLineStore.Entry.ofHeader(part.log(), header)));
                     }
                     byte[] line = Arrays.copyOfRange(lines, at, end);

@@ -1,9 +1,9 @@
 package skycube.shipper.follow;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
@@ -25,33 +25,36 @@ final class FileHeaders {
     /** A file that begins without a header goes on from its log's last one. */
     private final Map<String, List<String>> byLog;
 
+    /** For a log of which nothing was read in this format, the headers at the beginnings of all its files. */
+    private final Map<String, List<String>> foundByLog = new HashMap<>();
+
+    /** Likewise, those of the files that are older than each one. */
+    private final Map<LogFile, List<String>> foundBefore = new WeakHashMap<>();
+
     /** @param byLog the last headers of each log, which this keeps up to date */
     FileHeaders(LineFormat format, Map<String, List<String>> byLog) {
         this.format = format;
         this.byLog = byLog;
     }
 
-    /**
-     * Looks for the headers of each log of which this format knows none.
-     *
-     * @param files each log's in the order of their age
-     */
+    /** @param files each log's in the order of their age */
     void readBeginnings(List<LogFile> files) throws IOException {
-        List<String> none = format.fresh().headers();
-        byLog.values().removeIf(stored -> format.after(stored).headers().equals(none));
-        Set<String> known = Set.copyOf(byLog.keySet());
+        byLog.values()
+                .removeIf(
+                        ofOtherFormat -> !format.after(ofOtherFormat).headers().equals(ofOtherFormat));
         for (LogFile file : files) {
             String log = file.listed().log().toString();
-            if (!none.isEmpty() && !known.contains(log)) {
+            if (!format.headers().isEmpty() && !byLog.containsKey(log)) {
                 LineFormat reader = readerFor(log);
+                foundBefore.put(file, reader.headers());
                 search(file, BEGINNING_BYTES, reader);
-                byLog.put(log, reader.headers());
+                foundByLog.put(log, reader.headers());
             }
         }
     }
 
     LineFormat readerFor(String log) {
-        return format.after(byLog.getOrDefault(log, List.of()));
+        return format.after(byLog.getOrDefault(log, foundByLog.getOrDefault(log, List.of())));
     }
 
     byte[] putBefore(LinesRead.Part part) throws IOException {
@@ -71,7 +74,9 @@ final class FileHeaders {
         if (byText.get(part.text()) instanceof Known known && known.offset == part.offset()) {
             return known.reader;
         }
-        LineFormat reader = readerFor(log);
+        LineFormat reader = !byLog.containsKey(log) && foundBefore.get(part.file()) instanceof List<String> earlier
+                ? format.after(earlier)
+                : readerFor(log);
         search(part.file(), part.offset(), reader);
         return reader;
     }
