@@ -13,12 +13,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -31,8 +33,12 @@ record Brokers(Admin admin) implements AutoCloseable {
     /** After this long a question goes to another broker, since the first may be paused. */
     private static final int REQUEST_MILLIS = 5_000;
 
-    /** @param id a topic that is made anew under the same name has another */
-    record Topic(String id, List<TopicPartition> partitions, long brokerCount) {}
+    /**
+     * @param id a topic that is made anew under the same name has another
+     * @param inSync each partition's replicas that are in sync
+     */
+    record Topic(
+            String id, List<TopicPartition> partitions, Map<TopicPartition, List<Node>> inSync, long brokerCount) {}
 
     Brokers(SourceOptions options) {
         this(Admin.create(options.settings(
@@ -55,6 +61,8 @@ record Brokers(Admin admin) implements AutoCloseable {
                             .map(each -> new TopicPartition(name, each.partition()))
                             .toList(),
                     topic.partitions().stream()
+                            .collect(toMap(each -> new TopicPartition(name, each.partition()), each -> each.isr())),
+                    topic.partitions().stream()
                             .flatMap(each -> each.replicas().stream())
                             .distinct()
                             .count()));
@@ -74,18 +82,17 @@ record Brokers(Admin admin) implements AutoCloseable {
     /** The latest offset is the high watermark. A consumer would be told where the oldest open transaction begins. */
     Map<TopicPartition, Long> offsets(Collection<TopicPartition> partitions, OffsetSpec which) {
         return askForOffsets(partitions, which, TIMEOUT_MILLIS).entrySet().stream()
-                .collect(toMap(Map.Entry::getKey, asked -> await(asked.getValue())));
+                .collect(toMap(
+                        Map.Entry::getKey, asked -> await(asked.getValue()).offset()));
     }
 
     /** As {@link #offsets}, without waiting. */
-    Map<TopicPartition, KafkaFuture<Long>> askForOffsets(
+    Map<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> askForOffsets(
             Collection<TopicPartition> partitions, OffsetSpec which, int timeoutMillis) {
         var result = admin.listOffsets(
                 partitions.stream().collect(toMap(each -> each, _ -> which)),
                 new ListOffsetsOptions().timeoutMs(timeoutMillis));
-        return partitions.stream()
-                .collect(
-                        toMap(each -> each, each -> result.partitionResult(each).thenApply(found -> found.offset())));
+        return partitions.stream().collect(toMap(each -> each, result::partitionResult));
     }
 
     Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) {

@@ -48,6 +48,7 @@ public final class KafkaSource implements AutoCloseable {
     private final ProgressCommitter committer;
     private final BatchPipeline pipeline;
     private final AssignedPartitions partitions;
+    private final ReplicaPoller replicas;
     private TopicEndWatcher ends;
     private long nextBatchNanos = System.nanoTime();
     private long nextLookNanos = System.nanoTime();
@@ -76,7 +77,8 @@ public final class KafkaSource implements AutoCloseable {
         committer = new ProgressCommitter(consumer, options, rejectedTopic);
         pipeline = new BatchPipeline(committer, topic, options.rejectedTopic());
         partitions = new AssignedPartitions(consumer, new FeedOwner());
-        ends = new TopicEndWatcher(brokers, options.group(), site);
+        replicas = new ReplicaPoller(options);
+        ends = new TopicEndWatcher(brokers, replicas, options.group(), site);
     }
 
     /**
@@ -115,6 +117,7 @@ public final class KafkaSource implements AutoCloseable {
         partitions.drop(partitions.feeds().keySet());
         committer.close();
         consumer.close();
+        replicas.close();
         brokers.close();
     }
 
@@ -139,7 +142,7 @@ public final class KafkaSource implements AutoCloseable {
     private void takeTurn(boolean once, boolean isEnding) throws InterruptedException {
         try {
             if (failuresInARow > 0 && topic.followName()) {
-                ends = new TopicEndWatcher(brokers, options.group(), site);
+                ends = new TopicEndWatcher(brokers, replicas, options.group(), site);
             }
             fetch();
             boolean isDue = System.nanoTime() - nextBatchNanos >= 0;
@@ -192,7 +195,7 @@ public final class KafkaSource implements AutoCloseable {
             if (!standing.isEmpty()) {
                 LOG.warn(
                         "The leases of {} stand still, and finals wait. Unless this member is working off a backlog, look for a partition"
-                                + " without a leader or a member, or for a writer's open transaction (kafka-transactions.sh)",
+                                + " without a leader or a member, a broker that is cut off, or a writer's open transaction (kafka-transactions.sh)",
                         standing);
             } else if (once && !hasReadAll) {
                 LOG.info("Going on until the group is done with all partitions, also those of other members");

@@ -12,8 +12,19 @@ final class PartitionEnds {
 
     private final ArrayDeque<End> unreached = new ArrayDeque<>();
     private long caughtUpMillis = LeaseTime.UNKNOWN;
+    private long newestMillis;
+
+    /** A clock that has been set back was ahead when the earlier ends were noted, so their times prove nothing. */
+    void checkClock(long nowMillis) {
+        if (nowMillis < newestMillis) {
+            unreached.clear();
+            caughtUpMillis = LeaseTime.UNKNOWN;
+        }
+    }
 
     void add(long offset, long millis) {
+        checkClock(millis);
+        newestMillis = millis;
         if (unreached.size() == MAX_ENDS) {
             for (int pairs = MAX_ENDS / 2; pairs > 0; pairs--) {
                 unreached.addLast(unreached.removeFirst());

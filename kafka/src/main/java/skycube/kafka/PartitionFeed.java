@@ -162,6 +162,7 @@ final class PartitionFeed {
             return;
         }
         Progress sent = progress;
+        ends.checkClock(System.currentTimeMillis());
         long millis = ends.caughtUpAt(sent.batchEnd());
         if (sent.hasBatch()) {
             RecordBuffer.Taken taken = buffer.takeBefore(sent.batchEnd());

@@ -34,7 +34,7 @@ final class RejectedTopic {
 
     /** The offset after the last record that it has of that producer's partition, or 0. The first call reads all of it. */
     synchronized long keptTo(String producer) {
-        Brokers.Topic topic = brokers.describe(name).orElse(new Brokers.Topic("", List.of(), 0));
+        Brokers.Topic topic = brokers.describe(name).orElse(new Brokers.Topic("", List.of(), Map.of(), 0));
         if (!topic.id().equals(scannedId)) {
             scannedId = topic.id();
             scannedTo.clear();

@@ -2,27 +2,35 @@ package skycube.kafka;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** Asks where the partitions of one topic end, and tells their feeds. A partition without a leader holds up no other. */
 final class TopicEndWatcher {
     private static final int TIMEOUT_MILLIS = 5_000;
 
-    private record Question(KafkaFuture<Long> end, long askedMillis) {}
+    private record Question(KafkaFuture<ListOffsetsResultInfo> end, long askedMillis, long round) {}
 
     private final Brokers brokers;
+    private final ReplicaPoller replicas;
+    private final LeaderCheck leaders = new LeaderCheck();
     private final String group;
     private final String site;
     private final Map<TopicPartition, Question> questions = new HashMap<>();
     private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
     private int leasedPartitions;
+    private long rounds;
+    private Map<TopicPartition, List<Node>> inSync = Map.of();
 
-    TopicEndWatcher(Brokers brokers, String group, String site) {
+    TopicEndWatcher(Brokers brokers, ReplicaPoller replicas, String group, String site) {
         this.brokers = brokers;
+        this.replicas = replicas;
         this.group = group;
         this.site = site;
     }
@@ -39,28 +47,42 @@ final class TopicEndWatcher {
             return;
         }
         leasedPartitions = topic.partitions().size();
+        inSync = topic.inSync();
+        long round = ++rounds;
+        inSync.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .filter(broker -> !broker.isEmpty())
+                .forEach(broker -> replicas.ask(broker, epochs -> leaders.onEpochs(broker, round, epochs)));
         var unasked = new HashSet<>(topic.partitions());
         unasked.removeAll(questions.keySet());
         brokers.askForOffsets(unasked, OffsetSpec.latest(), TIMEOUT_MILLIS)
-                .forEach((partition, end) -> questions.put(partition, new Question(end, millis)));
+                .forEach((partition, end) -> questions.put(partition, new Question(end, millis, round)));
     }
 
     void tell(Map<TopicPartition, PartitionFeed> feeds) {
-        for (var all = questions.entrySet().iterator(); all.hasNext(); ) {
-            var asked = all.next();
-            Question question = asked.getValue();
-            if (!question.end.isDone()) {
-                continue;
-            }
-            if (!question.end.isCompletedExceptionally()) {
-                long end = Brokers.await(question.end);
-                firstEnds.putIfAbsent(asked.getKey(), end);
-                if (feeds.get(asked.getKey()) instanceof PartitionFeed feed) {
-                    feed.onEnd(end, question.askedMillis);
-                }
-            }
-            all.remove();
+        replicas.poll();
+        questions.entrySet().removeIf(asked -> settle(asked.getKey(), asked.getValue(), feeds));
+    }
+
+    /** Returns whether the question is over. */
+    private boolean settle(TopicPartition partition, Question question, Map<TopicPartition, PartitionFeed> feeds) {
+        if (!question.end.isDone() || question.end.isCompletedExceptionally()) {
+            return question.end.isCompletedExceptionally();
         }
+        ListOffsetsResultInfo end = Brokers.await(question.end);
+        LeaderCheck.Verdict verdict = leaders.judge(
+                partition,
+                end.leaderEpoch().orElse(Integer.MAX_VALUE),
+                question.round,
+                inSync.getOrDefault(partition, List.of()));
+        if (verdict == LeaderCheck.Verdict.LEADER) {
+            firstEnds.putIfAbsent(partition, end.offset());
+            if (feeds.get(partition) instanceof PartitionFeed feed) {
+                feed.onEnd(end.offset(), question.askedMillis);
+            }
+        }
+        return verdict != LeaderCheck.Verdict.NOT_YET_KNOWN;
     }
 
     /** Whether the group, through any member, is done with all that each partition had when it was first asked about. */

@@ -102,6 +102,18 @@ class PartitionFeedTest {
     }
 
     @Test
+    void anEndThatWasNotedBeforeTheClockWasSetBackMovesNoLease() throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        PartitionFeed feed = resumed(Progress.at(0, "fra"));
+        feed.onEnd(1, nowMillis + 60_000);
+        feed.onEnd(2, nowMillis);
+
+        Batch batch = sendNext(feed, "{\"ts\":" + FIRST_MILLIS + "}");
+
+        assertThat(batch.sentThroughMillis()).hasValue(FIRST_MILLIS);
+    }
+
+    @Test
     void aBatchThatWasSavedInAnotherFormatStopsThePartitionsOwnerAndIsNotPassed() throws InterruptedException {
         Progress open = Progress.at(0, "fra").withBatchTo(3);
         PartitionFeed feed = resumed(open);
