@@ -48,6 +48,7 @@ class ParametersTest {
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
             count(*) FROM requests WHERE bytes = ?; 7.4; 0
+            ?::varchar(3); abcdef; abc
             count(*) FROM requests WHERE bytes < ?::numeric * 1024 * 1024 * 1024; 3; 100
             count(*) FROM requests WHERE bytes * 10 > ?::numeric * 1000.0; 0.3333333333333333; 66
             sum(bytes) * (?)::numeric FROM requests; 0.0002; 0.99
@@ -71,6 +72,26 @@ class ParametersTest {
         try (var connection = port.connect("preferQueryMode=simple");
                 var statement = connection.prepareStatement("VALUES ('1.5'::float8), ('2.5'::float8)")) {
             assertThat(run(statement)).containsExactly("1.5", "2.5");
+        }
+    }
+
+    @Test
+    void aCastOnWhatTheDriverWritesIntoASimpleQueryKeepsItsMeaning() throws SQLException {
+        try (var connection = port.connect("preferQueryMode=simple");
+                var statement = connection.prepareStatement(
+                        "SELECT 10000 * CAST(? AS decimal), 10000 * (?)::numeric, (?::int[])[1], 7 = ANY(?::int[]), 10000 * ?::numeric")) {
+            var sevens = connection.createArrayOf("int", new Object[] {7});
+            assertThat(run(statement, 0.0002, new BigDecimal("0.0003"), sevens, sevens, "0.0004"))
+                    .containsExactly("2|3|7|t|4");
+        }
+    }
+
+    @Test
+    void nothingIsGreaterThanAllOfAnArrayThatIsNull() throws SQLException {
+        try (var connection = port.connect(UNTYPED);
+                var statement = connection.prepareStatement("SELECT count(*) FROM requests WHERE bytes > ALL(?)")) {
+            statement.setString(1, null);
+            assertThat(run(statement)).containsExactly("0");
         }
     }
 

@@ -28,12 +28,10 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
             if (valueAt(written, place).orElse(null) instanceof Parameter value) {
                 values.add(value);
                 var parameter = new Token(Token.Kind.PARAMETER, token.before(), "$" + values.size());
+                boolean isList = isInMembership(written, place);
                 place = written.closing(place);
-                // A number's parentheses may be those of a call or a row.
-                tokens.addAll(
-                        FRACTIONS.contains(value.type())
-                                ? List.of(token, parameter, written.at(place))
-                                : List.of(parameter));
+                // Outside ANY and ALL, the parentheses may be those of a call or a row.
+                tokens.addAll(!isList ? List.of(token, parameter, written.at(place)) : List.of(parameter));
             } else {
                 tokens.add(token);
             }
@@ -52,15 +50,29 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
                 single(use).text() instanceof String text ? text.getBytes(UTF_8) : null, 0, false);
     }
 
+    private static boolean isInMembership(Statement statement, int place) {
+        return ParameterFiller.isMembership(statement, statement.has(place - 2, "cast", "(") ? place - 2 : place);
+    }
+
     private static Optional<Parameter> valueAt(Statement statement, int place) {
         if (!statement.has(place, "(")) {
             return Optional.empty();
         }
         Token literal = statement.at(place + 1);
-        if (ParameterFiller.isMembership(statement, statement.has(place - 2, "cast", "(") ? place - 2 : place)) {
+        if (isInMembership(statement, place)) {
             return Optional.of(new Parameter(literal.is("null") ? null : literal.value(), PgType.UNKNOWN))
                     .filter(_ ->
                             (literal.is("null") || literal.text().startsWith("'{")) && statement.has(place + 2, ")"));
+        }
+        if (literal.text().startsWith("'")
+                && (statement.has(place + 2, ")", "::")
+                        || (statement.has(place - 2, "cast", "(") && statement.has(place + 2, ")", "as")))) {
+            boolean differsInDuckDb = statement.has(place + 5, "[", "]")
+                    ? literal.value().startsWith("{")
+                    : PgType.named(statement.at(place + 4).value())
+                            .filter(FRACTIONS::contains)
+                            .isPresent();
+            return Optional.of(new Parameter(literal.value(), PgType.UNKNOWN)).filter(_ -> differsInDuckDb);
         }
         if (!literal.text().startsWith("'") || !statement.has(place + 2, "::")) {
             return Optional.empty();

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
@@ -13,6 +15,9 @@ import skycube.postgres.protocol.SqlState;
 public final class ParameterFiller implements TokenRewriteRule {
     /** One parameter can stand in many places, so the size of a message does not bound this. */
     private static final int MAX_CHARACTERS = 1 << 20;
+
+    /** DuckDB ignores the length. */
+    private static final Pattern LIMITED_TEXT = Pattern.compile("(?i)(?:varchar|character varying) \\( (\\d+) \\)");
 
     public interface Values {
         Parameter single(ParameterUse use);
@@ -44,6 +49,9 @@ public final class ParameterFiller implements TokenRewriteRule {
     }
 
     private String single(Statement statement, int place, ParameterUse use) {
+        if (isQuantified(statement, place, use) && values.elements(use).isEmpty()) {
+            return "[NULL]"; // DuckDB would take a null for an empty array.
+        }
         if (use.isCastToArray()) {
             return array(use, place);
         }
@@ -111,6 +119,10 @@ public final class ParameterFiller implements TokenRewriteRule {
             boolean isInDoubt = value.type().isText() && value.spellsNumber() && !value.spellsInteger();
             return toSql.apply(isInDoubt ? fractions.read(value, place) : value);
         }
+        Matcher limited = LIMITED_TEXT.matcher(use.cast());
+        if (limited.matches()) {
+            return "left(CAST(" + value.sql() + " AS VARCHAR), " + limited.group(1) + ")";
+        }
         return use.castType()
                 .filter(type ->
                         !type.isText() && (value.type().isText() || value.type() == type || type == PgType.NUMERIC))
@@ -126,6 +138,12 @@ public final class ParameterFiller implements TokenRewriteRule {
                     "the statement's parameters come to over " + MAX_CHARACTERS + " characters");
         }
         return sql;
+    }
+
+    private static boolean isQuantified(Statement statement, int place, ParameterUse use) {
+        return statement.at(place - 3).text().matches("[<>=]")
+                && (statement.has(place - 2, "all", "(") || statement.has(place - 2, "any", "("))
+                && statement.has(use.end(), ")");
     }
 
     private static boolean isArithmetic(Token token) {

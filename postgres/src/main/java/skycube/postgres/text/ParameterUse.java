@@ -3,6 +3,7 @@ package skycube.postgres.text;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import skycube.postgres.protocol.PgType;
 
 /**
@@ -20,25 +21,38 @@ public record ParameterUse(int index, int end, String cast, boolean isCastToArra
     private static final Set<String> WORDS_BEFORE_VALUES =
             Set.of("select", "where", "having", "and", "or", "between", "when", "then", "else");
 
+    private static final int MAX_PARENTHESES = 8;
+
     /** The use that begins at that place, if any. */
     public static Optional<ParameterUse> at(Statement statement, int place) {
-        if (statement.has(place, "cast", "(") && isParameter(statement, place + 2) && statement.has(place + 3, "as")) {
-            return withCast(statement, place + 2, place + 4)
+        if (statement.has(place, "cast", "(")) {
+            return castAt(statement, place + 2, "as")
                     .filter(use -> statement.has(use.end, ")"))
                     .map(use -> new ParameterUse(use.index, use.end + 1, use.cast, use.isCastToArray));
         }
-        if (statement.has(place, "(") && isParameter(statement, place + 1) && statement.has(place + 2, ")", "::")) {
-            return Optional.of(statement.at(place - 1))
-                    .filter(before -> !before.isName() || WORDS_BEFORE_VALUES.contains(before.value()))
-                    .flatMap(_ -> withCast(statement, place + 1, place + 4));
+        if (isParameter(statement, place)) {
+            return castAt(statement, place, "::")
+                    .or(() -> Optional.of(new ParameterUse(indexAt(statement, place), place + 1, "", false)));
         }
-        if (!isParameter(statement, place)) {
-            return Optional.empty();
+        Token before = statement.at(place - 1);
+        return before.isName() && !WORDS_BEFORE_VALUES.contains(before.value())
+                ? Optional.empty()
+                : castAt(statement, place, "::");
+    }
+
+    /** A parameter, perhaps in parentheses, that is followed by that word and a type. */
+    private static Optional<ParameterUse> castAt(Statement statement, int place, String word) {
+        int depth = 0;
+        while (depth < MAX_PARENTHESES && statement.has(place + depth, "(")) {
+            depth++;
         }
-        return Optional.of(place)
-                .filter(_ -> statement.has(place + 1, "::"))
-                .flatMap(_ -> withCast(statement, place, place + 2))
-                .or(() -> Optional.of(new ParameterUse(indexAt(statement, place), place + 1, "", false)));
+        int parameter = place + depth;
+        int after = parameter + depth + 1;
+        return isParameter(statement, parameter)
+                        && statement.has(after, word)
+                        && IntStream.range(parameter + 1, after).allMatch(each -> statement.has(each, ")"))
+                ? withCast(statement, parameter, after + 1)
+                : Optional.empty();
     }
 
     /** It is empty without a cast, and for a type that has a precision or is DuckDB's own. */
