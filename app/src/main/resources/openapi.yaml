@@ -281,7 +281,7 @@ paths:
     post:
       tags: [hub]
       summary: Check a definition and say what would run where, without adding it
-      description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question.
+      description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question, whose `now()` is `to`.
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200":

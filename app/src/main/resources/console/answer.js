@@ -37,7 +37,8 @@ export function followQuery(query, now, chosen = {}) {
 /** @param question the body of `POST /v1/sql`. Without `from`, it is about the time that its SQL sets, or else its last minute */
 export function showLookBack(question, plan, chosen = {}) {
   begin('Asked once', question.sql, {question, plan, chosen, waiting: 'Asking the sites…'});
-  show('answer-about', 'It counts only the records of the span below. A lower limit on ts in WHERE sets where that begins.');
+  show('answer-about', 'Of the records, it counts only those of the span below. A lower limit on ts in WHERE sets where that begins.',
+    ' Stored answers are limited by window_start in WHERE.');
 }
 
 export function showNoSuchQuery(name) {
@@ -87,7 +88,7 @@ function load(selection) {
 async function keepLoaded(mine) {
   while (mine === view) {
     try {
-      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql, once: !mine.query});
+      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql, once: !mine.query, to: mine.question?.to});
       mine.keys = mine.plan.group_columns;
       if (mine !== view) return;
       mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);
@@ -228,7 +229,7 @@ function draw() {
   byId('newest').hidden = !view.pinned;
   byId('history').hidden = !view.query || values.length === 0;
   byId('search').hidden = Boolean(view.isRemoved);
-  byId('trace').hidden = !view.plan;
+  byId('trace').hidden = !view.plan?.at_sites.length;
   byId('remove').hidden = !view.query || view.isRemoved;
   if (!byId('history').hidden) {
     const slide = millisOf(view.query.slide);
@@ -238,6 +239,7 @@ function draw() {
   }
   const page = view.paging ? view.paging.answer : shown;
   drawAnswer(page, {...view, series: view.query ? series : [], onRow: toggle, offset: view.paging?.offset, trouble: view.trouble ?? view.paging?.trouble,
+    hasNoStart: view.plan?.at_sites.length === 0 && view.question && view.question.from === undefined,
     waiting: shown ? 'Fetching that page…' : view.waiting,
     onColumn: column => select(sortedBy(view.selection, column, view.keys.includes(column))),
     onOffset: offset => turnPage(view, page, offset)});

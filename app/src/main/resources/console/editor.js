@@ -51,7 +51,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
-    onLookBack({sql, to}, await call('POST', '/v1/explain', {sql, once: true}));
+    onLookBack({sql, to}, await call('POST', '/v1/explain', {sql, to}));
   });
 }
 

@@ -12,6 +12,7 @@
  * @property {string[]} columns
  * @property {string[]} column_types
  * @property {string[]} group_columns
+ * @property {object[]} at_sites
  * @property {string | null} where
  * @property {boolean} where_is_whole
  * @property {Record<string, string>} dimensions

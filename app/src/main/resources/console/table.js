@@ -31,8 +31,8 @@ export const isWhole = answer => answer.final && gapsOf(answer).length === 0;
 export const largestFirst = (rows, column) =>
   rows.toSorted((a, b) => (a[column] ?? -Infinity) < (b[column] ?? -Infinity) ? 1 : a[column] === b[column] ? 0 : -1);
 
-export function drawAnswer(answer, {plan, keys, keyOf, series, selection, offset = 0, waiting, trouble, onRow, onColumn, onOffset}) {
-  show('state', answer ? coverage(answer) : waiting, trouble && badge('missing', trouble));
+export function drawAnswer(answer, {plan, keys, keyOf, series, selection, offset = 0, waiting, trouble, hasNoStart = false, onRow, onColumn, onOffset}) {
+  show('state', answer ? coverage(answer, hasNoStart) : waiting, trouble && badge('missing', trouble));
   show('rollups', answer?.rollups?.length > 0 && rollups(answer, keys));
   show('rest', answer && rest(answer, selection, offset));
   show('pages', answer && pageButtons(answer, offset, onOffset));
@@ -53,13 +53,14 @@ const REASONS = {unreachable: 'out of reach', timeout: 'timed out', expired: 're
 
 const withReason = (site, reason) => typeof reason === 'string' ? `${site} (${REASONS[reason] ?? reason})` : site;
 
-export function coverage(answer) {
+/** @param hasNoStart whether the answer reads no records, so that only the end of its span means something */
+export function coverage(answer, hasNoStart = false) {
   const sites = Object.entries(answer.sites);
   const marked = mark => sites.filter(([, site]) => site[mark]).map(([name]) => name);
   const late = sites.reduce((sum, [, site]) => sum + (site.late ?? 0), 0);
   const exact = answer.missing.length > 0 ? 'exact for what has come' : 'exact so far';
   return [
-    html('b', {title: moment(answer.window.start)}, span(answer.window)),
+    hasNoStart ? html('b', {}, `until ${moment(answer.window.end)}`) : html('b', {title: moment(answer.window.start)}, span(answer.window)),
     answer.final ? badge('final', 'final') : answer.exact ? badge('open', exact) : badge('degraded', 'within bounds'),
     sitesBadge('missing', 'missing', answer.missing.map(name => withReason(name, answer.missing_because?.[name]))),
     gapsOf(answer).map(([reason, names]) => sitesBadge('missing', reason, names)),

@@ -12,7 +12,7 @@ import skycube.outer.OneTimeQuestion;
 import skycube.wire.QueryDefinition;
 
 /** Reads the body of {@code POST /v1/sql}. */
-final class SqlRequestParser {
+public final class SqlRequestParser {
     static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
     private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
@@ -39,7 +39,8 @@ final class SqlRequestParser {
         }
     }
 
-    private static OptionalLong boundary(ConfigValueReader setting) {
+    /** Reads {@code from} or {@code to}. */
+    public static OptionalLong boundary(ConfigValueReader setting) {
         if (!setting.isPresent()) {
             return OptionalLong.empty();
         }

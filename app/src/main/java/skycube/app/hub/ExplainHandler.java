@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import skycube.app.answers.SqlRequestParser;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -30,7 +31,8 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
         QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
         ReaderScope scope = call.scope();
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
-        var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
+        OptionalLong to = Problem.ifInvalid(() -> SqlRequestParser.boundary(body.get("to")));
+        var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), to, 0);
         ObjectNode reply;
         if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
             reply = json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty());

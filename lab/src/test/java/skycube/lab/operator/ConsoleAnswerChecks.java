@@ -27,6 +27,27 @@ abstract class ConsoleAnswerChecks {
     }
 
     @Test
+    void aQuestionsRecordsAreFilteredByItsOwnNow() throws Exception {
+        try (Browser browser = asking("SELECT count(*) AS lately FROM requests WHERE ts >= now() - INTERVAL 1 HOUR")) {
+            browser.await("#rows th", "lately");
+            String to = String.valueOf(browser.driver().getCurrentUrl()).replaceAll(".*%22to%22%3A(\\d+).*", "$1");
+
+            browser.click("#trace");
+
+            browser.await("#filters .chip", to);
+        }
+    }
+
+    @Test
+    void aQuestionThatReadsNoRecordsShowsNoBeginning() throws Exception {
+        try (Browser browser = asking("SELECT count(*) AS windows FROM answers.\"" + Stage.QUERY + "\"")) {
+            browser.await("#rows th", "windows");
+
+            assertThat(browser.texts("#state b")).singleElement().asString().startsWith("until ");
+        }
+    }
+
+    @Test
     void fractionsAndTimesAreShownAsSuchAndANumberIsFoundAsItIsShown() throws Exception {
         try (Browser browser = asking("""
                 SELECT 9999978 / (100 * avg(bytes)) AS a, 98947900 / avg(bytes) AS b, avg(bytes) / 3000 AS c,
