@@ -12,4 +12,12 @@
 
 **Cost.** A start reads one head for each group of a sorted file, and none of its records.
 
+One node with 3.1 to 3.5 GB of sorted files was killed and started again, on an idle machine of 32 cores, three times for each version in turn.
+The files were in the page cache, so the bytes say more than the seconds.
+
+| until its `/health` was 200 | ace37b75 | 9b58b6e7 |
+| --- | --- | --- |
+| MB read | 3,486; 3,345; 3,227 | 64; 43; 47 |
+| seconds | 3.4; 2.7; 3.4 | 2.3; 2.3; 2.8 |
+
 **Tests.** `SegmentSorterTest.aRestartSuspectsNoSoundSortedFile` and `aRestartSuspectsASortedFileThatIsCutShort`.
