@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.aggregate.ViewDerivation;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
@@ -266,5 +268,16 @@ class FoldingTest {
     private static Plan onlyPart(CutQuery cut) {
         assertThat(cut.parts()).hasSize(1);
         return Plan.compile(Schema.CDN, cut.parts().getFirst());
+    }
+
+    @Test
+    void theRollUpAnswersTotalsOfAChoiceBetweenMeasures() throws Exception {
+        View rollUp = Plan.compile(Schema.CDN, "SELECT status, sum(bytes), sum(latency_us) FROM requests GROUP BY 1")
+                .view();
+        String sql = "SELECT sum(%1$s), avg(%1$s), count(%1$s) FROM requests"
+                .formatted("CASE status WHEN 200 THEN bytes WHEN 404 THEN latency_us ELSE 0 END");
+
+        assertThat(ViewDerivation.of(rollUp, onlyPart(Oracle.cut(sql)).view())).isPresent();
+        Oracle.withNulls(300, 1).check(sql, sql);
     }
 }

@@ -12,7 +12,9 @@ import static skycube.outer.tree.Trees.member;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.outer.cut.PiecewiseSplitter.Piece;
 import skycube.outer.cut.PiecewiseSplitter.Split;
@@ -85,8 +87,7 @@ final class AggregateFormulas {
         String name = functionOf(call);
         JsonNode argument = childrenOf(call).getFirst();
         if (name.equals("count")) {
-            return split(argument, filter)
-                    .map(split -> SiteAggregate.count(split.whereDefined()).node());
+            return split(argument, filter).map(this::countOfValues);
         }
         return read.typeOf(call)
                 .flatMap(type -> (switch (name) {
@@ -162,12 +163,39 @@ final class AggregateFormulas {
         JsonNode sum = terms.stream()
                 .reduce((left, right) -> syntax.template("_0 + _1", left, right))
                 .orElse(integer(0));
-        return Optional.of(isNullWhenItShouldBe ? sum : ifAny(split.whereDefined(), sum));
+        return Optional.of(isNullWhenItShouldBe ? sum : ifAny(countOfValues(split), sum));
+    }
+
+    /**
+     * How many records have a value. The roll-up can test a measure for null only outside an OR, so such pieces are counted one by one.
+     * Their sums need those counts anyway.
+     */
+    private JsonNode countOfValues(Split split) {
+        List<Piece> varying = split.pieces().stream()
+                .filter(piece -> !Constant.isConstant(piece.value()))
+                .toList();
+        if (varying.isEmpty()
+                || split.pieces().size() == 1
+                || !split.whereDefined().testsForNull()) {
+            return SiteAggregate.count(split.whereDefined()).node();
+        }
+        RecordPredicate constant = RecordPredicate.anyOf(split.pieces().stream()
+                .filter(piece -> !varying.contains(piece))
+                .map(Piece::when)
+                .toList());
+        return Stream.concat(varying.stream().map(Piece::when), Stream.of(constant))
+                .filter(test -> !test.equals(RecordPredicate.FALSE))
+                .map(test -> SiteAggregate.count(test).node())
+                .reduce((left, right) -> syntax.template("_0 + _1", left, right))
+                .orElseThrow();
     }
 
     private JsonNode ifAny(RecordPredicate test, JsonNode value) {
-        return syntax.template(
-                "CASE WHEN _0 > 0 THEN _1 END", SiteAggregate.count(test).node(), value);
+        return ifAny(SiteAggregate.count(test).node(), value);
+    }
+
+    private JsonNode ifAny(JsonNode count, JsonNode value) {
+        return syntax.template("CASE WHEN _0 > 0 THEN _1 END", count, value);
     }
 
     private Optional<JsonNode> average(Split split) {
@@ -184,10 +212,7 @@ final class AggregateFormulas {
         // Dividing by a count of 0 gives null, so the sum need not be null itself.
         return sum(split)
                 .map(sum -> is(sum, "CASE_EXPR") ? sum.at("/case_checks/0/then_expr") : sum)
-                .map(sum -> syntax.template(
-                        "_0 / _1",
-                        sum,
-                        SiteAggregate.count(split.whereDefined()).node()));
+                .map(sum -> syntax.template("_0 / _1", sum, countOfValues(split)));
     }
 
     private Optional<JsonNode> extreme(String name, Split split) {

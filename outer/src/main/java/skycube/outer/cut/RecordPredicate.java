@@ -92,6 +92,10 @@ record RecordPredicate(String sql, Times passing, Times failing) {
                 sql.startsWith("NOT ") ? sql.substring("NOT ".length()) : "NOT " + sql, failing, passing);
     }
 
+    boolean testsForNull() {
+        return sql.contains(" IS NOT NULL");
+    }
+
     /** The clause that limits an aggregate to these records, with the space before it. */
     String asFilter() {
         return equals(TRUE) ? "" : " FILTER (WHERE " + sql + ")";
