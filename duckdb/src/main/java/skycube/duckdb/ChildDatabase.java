@@ -116,20 +116,22 @@ final class ChildDatabase {
 
     /** The text to run for a statement that passes the gate. */
     private String admitted(String sql, Set<String> tables) throws SQLException, IOException {
-        StatementGate gate = checked(sql, tables);
+        Map<?, ?> written = parser.parse(sql);
+        StatementGate gate = checked(written, tables);
         if (!gate.hasUnguardedTry()) {
             return sql;
         }
-        String guarded = TryGuard.guarded(sql, gate.tries());
-        if (checked(guarded, tables).tries() > 0) {
+        String guarded = TryGuard.guarded(sql);
+        Map<?, ?> tree = parser.parse(guarded);
+        if (checked(tree, tables).tries() > 0 || TryGuard.changedText(written, tree)) {
             throw TryGuard.unreadable();
         }
         return guarded;
     }
 
-    private StatementGate checked(String sql, Set<String> tables) throws SQLException, IOException {
+    private static StatementGate checked(Map<?, ?> tree, Set<String> tables) {
         var gate = new StatementGate(tables);
-        gate.check(parser.parse(sql));
+        gate.check(tree);
         return gate;
     }
 

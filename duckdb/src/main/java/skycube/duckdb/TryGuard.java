@@ -1,8 +1,11 @@
 package skycube.duckdb;
 
+import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a macro in the place of {@code try}, which in DuckDB 1.5 writes beyond a buffer unless its argument is a function's result
@@ -20,16 +23,29 @@ final class TryGuard {
 
     private TryGuard() {}
 
-    /**
-     * The caller must make sure that no call is left. All that was replaced was a call then, and no part of a text.
-     *
-     * @param calls how many the parser has found
-     */
-    static String guarded(String sql, int calls) {
-        if (CALL.matcher(sql).results().filter(TryGuard::isCall).count() != calls) {
-            throw unreadable();
-        }
+    /** It knows only plain quotes, so the caller must make sure that no call is left, and that no {@linkplain #changedText text has changed}. */
+    static String guarded(String sql) {
         return CALL.matcher(sql).replaceAll(match -> isCall(match) ? MACRO : Matcher.quoteReplacement(match.group()));
+    }
+
+    /** Whether the macro's name has got into a text or a name, by the trees of a statement before and after. */
+    static boolean changedText(Map<?, ?> written, Map<?, ?> guarded) {
+        return macrosInTexts(written) != macrosInTexts(guarded);
+    }
+
+    private static long macrosInTexts(@Nullable Object tree) {
+        return switch (tree) {
+            case Map<?, ?> node ->
+                node.entrySet().stream()
+                        .filter(member -> !member.getKey().equals("function_name"))
+                        .mapToLong(member -> macrosInTexts(member.getValue()))
+                        .sum();
+            case List<?> list ->
+                list.stream().mapToLong(TryGuard::macrosInTexts).sum();
+            case String text ->
+                text.chars().filter(letter -> letter == MACRO.charAt(0)).count();
+            case null, default -> 0;
+        };
     }
 
     static DuckDbException unreadable() {

@@ -104,6 +104,8 @@ class StatementGateTest {
     void aGuardedTryKeepsNamesTextsAndThePlacesOfErrors() throws Exception {
         try (var session = open()) {
             assertThat(session.describe("SELECT Try (1)")).containsExactly(new TypedColumn("TRY(1)", "INTEGER"));
+            assertThat(session.query("SELECT CASE try(2) WHEN 1 THEN 'one' WHEN 2 THEN 'two' END"))
+                    .containsExactly(List.of("two"));
             assertThat(session.query("SELECT /* don't */ try('try(') -- try(")).containsExactly(List.of("try("));
             assertThat(catchThrowableOfType(DuckDbException.class, () -> session.describe("SELECT try(1), nope"))
                             .position())

@@ -49,6 +49,8 @@ class RefusalsTest {
             ^COPY requests TO 'out.csv' | one SELECT
             SELECT ts ^AT TIME ZONE 'Europe/Berlim', count(*) FROM requests GROUP BY 1 | Europe/Berlin
             SELECT count(*) FROM requests WHERE ts > now() ^- INTERVAL '1 huor' | fails for every record
+            SELECT count(*) FROM requests WHERE bytes < 5 * 1024 * 1024 ^* 1024 | Overflow
+            SELECT lower(domain) FROM requests GROUP BY 1 HAVING sum(bytes) < 5242880 ^* 1024 | Overflow
             SELECT max(^left(path, 'x')) FROM requests | fails for every record
             ^INSTALL httpfs | one SELECT
             SELECT 'é', ^stauts, count() FROM requests GROUP BY ALL | there is no column stauts; the records' columns are ts,

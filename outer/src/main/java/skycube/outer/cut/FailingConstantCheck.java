@@ -19,7 +19,7 @@ import skycube.outer.tree.Constant;
 import skycube.outer.tree.UnsupportedQueryException;
 
 /**
- * Refuses a text that its function or cast cannot use, such as a misspelt unit, time zone or interval. An expression that fails on a record is
+ * Refuses a constant that fails, such as a product that overflows, and a text that its function or cast cannot use, such as a misspelt unit, time zone or interval. An expression that fails on a record is
  * null for it, so such a slip would otherwise give an answer in which every record has a null.
  */
 record FailingConstantCheck(RecordsRead read) {
@@ -29,6 +29,9 @@ record FailingConstantCheck(RecordsRead read) {
     void check(Selection selection) {
         Stream.of(
                         selection.records().filters(),
+                        selection.records().joins().stream()
+                                .map(join -> join.node().path("condition"))
+                                .toList(),
                         selection.groups(),
                         selection.expressions().toList())
                 .flatMap(List::stream)
@@ -37,11 +40,16 @@ record FailingConstantCheck(RecordsRead read) {
 
     private void check(JsonNode tree) {
         boolean failsOnPurpose = is(tree, "OPERATOR_TRY") || functionOf(tree).equals("error");
-        if (isQuery(tree) || failsOnPurpose || !contains(tree, FailingConstantCheck::isText) || isText(tree)) {
+        if (isQuery(tree) || failsOnPurpose || is(tree, "VALUE_CONSTANT")) {
             return;
         }
         if (isExpression(tree) && Constant.isConstant(tree)) {
-            refuseIfFailing(tree, tree);
+            if (read.syntax()
+                    .evaluate(tree)
+                    .filter(value -> value.text() != null)
+                    .isEmpty()) {
+                refuseIfFailing(tree, tree);
+            }
             return;
         }
         tree.forEach(this::check);

@@ -243,11 +243,7 @@ final class RecordPredicateTranslator {
 
     /** A text in quotes takes the type of what it is compared with. */
     private void requireReadable(JsonNode constant, Constant value, JsonNode subject) {
-        if (value.text() == null
-                && !is(constant, "VALUE_CONSTANT")
-                && !value.type().contains("NULL")) {
-            var _ = readAs(value.type(), constant);
-        } else if (is(constant, "VALUE_CONSTANT") && value.varchar().isPresent()) {
+        if (is(constant, "VALUE_CONSTANT") && value.varchar().isPresent()) {
             read.typeOf(subject).filter(type -> !type.equals("VARCHAR")).ifPresent(type -> readAs(type, constant));
         }
     }
