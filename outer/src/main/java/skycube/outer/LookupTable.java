@@ -37,6 +37,7 @@ import skycube.outer.tree.Trees;
 public final class LookupTable implements TableCatalog.Entry {
     public static final int MAX_CSV_BYTES = 16 << 20;
     private static final int MAX_COLUMNS = 256;
+    private static final int FORMAT_WITH_LEADING_SPACES = 9;
 
     /** @param isUnique whether no text comes twice */
     private record Heading(String name, LookupType type, boolean isUnique) {
@@ -84,6 +85,11 @@ public final class LookupTable implements TableCatalog.Entry {
         }
         out.bytes(deflate(file));
         return (text.lines().anyMatch(line -> line.startsWith(" ")) ? out.flag(true) : out).toArray();
+    }
+
+    /** Whether the nodes of a fleet that has confirmed that folder format all read the same rows from it. */
+    public boolean isReadAlikeBy(int format) {
+        return !keepsLeadingSpaces || format >= FORMAT_WITH_LEADING_SPACES;
     }
 
     public long rowCount() {

@@ -50,6 +50,13 @@ class LookupTableTest {
     }
 
     @Test
+    void aLineThatBeginsWithASpaceWaitsForTheReleaseToBeConfirmed() {
+        assertThat(tableOf("k\n a\n").isReadAlikeBy(8)).isFalse();
+        assertThat(tableOf("k\n a\n").isReadAlikeBy(9)).isTrue();
+        assertThat(tableOf("k\n\" a\"\n").isReadAlikeBy(8)).isTrue();
+    }
+
+    @Test
     void anUploadOfTheLastReleaseKeepsItsMeaning() {
         byte[] content = LookupTable.encode("k\n a\n".getBytes(UTF_8));
 

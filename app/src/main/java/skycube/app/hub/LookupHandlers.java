@@ -44,8 +44,14 @@ final class LookupHandlers {
         } finally {
             transfers.release();
         }
+        var table = new LookupTable(content);
+        if (!table.isReadAlikeBy(hubCaller.hub().fleet().format())) {
+            throw new Problem(
+                    409,
+                    "a line begins with a space, which the older release drops; put that value in quotes, or run skycube confirm-release first");
+        }
         boolean hadLookup = change(name, content, call.grant());
-        call.reply(hadLookup ? 200 : 201, json(name, new LookupTable(content)));
+        call.reply(hadLookup ? 200 : 201, json(name, table));
     }
 
     void get(HttpCall call) throws IOException, InterruptedException {
