@@ -11,6 +11,9 @@ A read with `after` a final got that answer too. Killing one DuckDB child was en
 The stand-in no longer regresses either: it is the window's last answer, which names as missing the sites that have reported since.
 A child that dies is replaced once before the query is suspended.
 
+That fix caused another bug, which its own script showed. The stream now asked for the costly window at the end of every pause, and each failure paused the later windows again, for good.
+So a window that fails again pauses only those that have failed, and they take turns.
+
 **Cost.** A suspended window whose last answer the hub has forgotten, as after a restart, is 503. SQL that runs out of memory runs twice.
 
-**Tests.** `WholeAnswersTest.aStandInIsNotTakenForTheFinalByAStreamOrAfterARevision` and `OuterEvaluatorTest.aWindowThatHasGrownTooLargeNeverRegresses`.
+**Tests.** `WholeAnswersTest.aStandInIsNotTakenForTheFinalByAStreamOrAfterARevision`, `OuterEvaluatorTest.aWindowThatHasGrownTooLargeNeverRegresses` and `aWindowThatAlwaysFailsKeepsNoLaterOneFromItsFinal`.

@@ -29,6 +29,11 @@ public interface HubThreadCaller {
         Thread.sleep(millis);
     }
 
+    /** Runs the task on a thread of its own. A simulation overrides it, to say when that thread runs. */
+    default void start(Runnable task) {
+        Thread.startVirtualThread(task);
+    }
+
     /** The results of all those, once each has one. */
     static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))

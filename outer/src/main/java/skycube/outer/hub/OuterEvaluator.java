@@ -3,6 +3,7 @@ package skycube.outer.hub;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
@@ -37,6 +39,8 @@ final class OuterEvaluator {
 
     private static final long MAX_RUN_MILLIS = 300_000;
     private static final Duration PAUSE_AFTER_STOP = Duration.ofSeconds(60);
+    /** Streams ask more often than this, so the window whose turn comes first is also tried first. */
+    private static final Duration TURN = Duration.ofSeconds(1);
     /** If a window with fewer rows was stopped, its rows were not the cause, and the pause is for all windows. */
     private static final long FLOOD_ROWS = 100_000;
 
@@ -47,14 +51,33 @@ final class OuterEvaluator {
         final ReentrantLock turn = new ReentrantLock(true);
         final NavigableSet<Long> failedWindows = new ConcurrentSkipListSet<>();
         volatile String reason = "";
-        long pausedUntilNanos = System.nanoTime();
+        long pausedUntilNanos;
         /** The pause is for windows whose parts have at least this many rows. */
-        long pausedFromRows;
+        long pausedFromRows = Long.MAX_VALUE;
         /** The start of the newest window for which an answer was made. */
         long newestAnswered = Long.MIN_VALUE;
 
-        boolean pauses(long rows) {
-            return System.nanoTime() - pausedUntilNanos < 0 && rows >= pausedFromRows;
+        /** The starts of the windows that were stopped, the one that was tried last at the end. */
+        final List<Long> stopped = new ArrayList<>();
+        /** Whether the pause is only for those windows. */
+        boolean isPausedForRetry;
+
+        /** After a pause the stopped windows take turns, behind all others. One that always fails would otherwise keep the rest paused. */
+        boolean pauses(long start, long rows, long nowNanos) {
+            int turn = stopped.indexOf(start) + 1;
+            return nowNanos - pausedUntilNanos < turn * TURN.toNanos()
+                    && rows >= pausedFromRows
+                    && (turn > 0 || !isPausedForRetry);
+        }
+
+        void onStopped(long start, long rows, long nowNanos) {
+            isPausedForRetry = stopped.remove((Long) start);
+            stopped.add(start);
+            if (stopped.size() > QuerySuspension.MOST_WINDOWS) {
+                stopped.removeFirst();
+            }
+            pausedUntilNanos = nowNanos + PAUSE_AFTER_STOP.toNanos();
+            pausedFromRows = rows < FLOOD_ROWS ? 0 : rows / 4;
         }
     }
 
@@ -62,6 +85,7 @@ final class OuterEvaluator {
     private final Lookups lookups;
     private final OuterResultCache results;
     private final long startedAt;
+    private final LongSupplier nanos;
     /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -69,7 +93,8 @@ final class OuterEvaluator {
             .build();
 
     /** @param startedAt an earlier process may have given answers for the windows that had begun by this time */
-    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResultCache results, long startedAt) {
+    OuterEvaluator(DuckDbPool pool, Lookups lookups, OuterResultCache results, long startedAt, LongSupplier nanos) {
+        this.nanos = nanos;
         this.startedAt = startedAt;
         this.pool = pool;
         this.lookups = lookups;
@@ -93,7 +118,8 @@ final class OuterEvaluator {
                 rows = results.get(query, parts);
                 rows = rows.isPresent() ? rows : Optional.of(results.put(query, parts, run(query, sql, parts, state)));
             } catch (UnansweredException e) {
-                if (state.pausedFromRows == 0 || !state.pauses(rowsIn(parts))) {
+                if (state.pausedFromRows == 0
+                        || !state.pauses(parts.getFirst().window().start(), rowsIn(parts), nanos.getAsLong())) {
                     throw e;
                 }
                 return new WholeAnswer(standIn(query, sql, parts, state).orElseThrow(() -> e), true);
@@ -189,14 +215,15 @@ final class OuterEvaluator {
     private OuterRows run(CompiledQuery query, OuterSqlRunner sql, List<Answer> parts, State state)
             throws InterruptedException {
         long inputRows = rowsIn(parts);
-        if (state.pauses(inputRows)) {
+        Span window = parts.getFirst().window();
+        if (state.pauses(window.start(), inputRows, nanos.getAsLong())) {
             throw new UnansweredException(
                     UnansweredException.Reason.NOT_YET,
                     "the query is suspended, and is tried again within a minute: " + state.reason);
         }
-        Span window = parts.getFirst().window();
         try {
             OuterRows rows = evaluateWithRetry(query, sql, parts);
+            state.stopped.remove((Long) window.start());
             state.failedWindows.remove(window.start());
             state.newestAnswered = Math.max(state.newestAnswered, window.start());
             return rows;
@@ -211,8 +238,7 @@ final class OuterEvaluator {
             if (e.kind() == DuckDbException.Kind.UNAVAILABLE) {
                 throw new UnansweredException(UnansweredException.Reason.NOT_YET, e.getMessage() + "; ask again");
             }
-            state.pausedUntilNanos = System.nanoTime() + PAUSE_AFTER_STOP.toNanos();
-            state.pausedFromRows = inputRows < FLOOD_ROWS ? 0 : inputRows / 4;
+            state.onStopped(window.start(), inputRows, nanos.getAsLong());
             throw failure(
                     state,
                     window,

@@ -33,6 +33,7 @@ final class OuterFollower {
     private static final int FINALS_REMEMBERED = 4_096;
 
     private final StandingAnswerService standing;
+    private final HubThreadCaller caller;
     private final QueryDefinition query;
     private final AnswerFollower follower;
     private final @Nullable String after;
@@ -55,12 +56,14 @@ final class OuterFollower {
 
     OuterFollower(
             StandingAnswerService standing,
+            HubThreadCaller caller,
             QueryDefinition query,
             @Nullable String after,
             AnswerFollower follower,
             long joinedAt) {
         this.joinedAt = joinedAt;
         this.standing = standing;
+        this.caller = caller;
         this.query = query;
         this.after = after;
         this.follower = follower;
@@ -116,7 +119,7 @@ final class OuterFollower {
                     isAllSent &= !isOpen() || trySend(part);
                 }
                 locked(this::reportSettled);
-                Thread.sleep(isAllSent ? 0 : RETRY_MILLIS);
+                caller.pause(isAllSent ? 0 : RETRY_MILLIS);
             }
         } catch (InterruptedException | RuntimeException e) {
             LOG.debug("A follower of {} must connect again", query.name(), e);
@@ -217,7 +220,7 @@ final class OuterFollower {
                 changed.put(answer.window().start(), answer);
                 if (!isWorking) {
                     isWorking = true;
-                    Thread.startVirtualThread(OuterFollower.this::work);
+                    caller.start(OuterFollower.this::work);
                 }
             });
         }

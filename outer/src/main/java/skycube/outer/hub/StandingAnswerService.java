@@ -86,7 +86,8 @@ public final class StandingAnswerService {
         this.lookups = lookups;
         this.cutting = cutting;
         renewer = new OutdatedPartRenewer(schema, hub);
-        evaluator = new OuterEvaluator(running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis());
+        evaluator = new OuterEvaluator(
+                running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);
     }
 
     /** @throws SqlException if the text is refused */
@@ -197,7 +198,7 @@ public final class StandingAnswerService {
         Optional<QueryDefinition> query = it.definition(name).filter(QueryDefinition::hasOuterSql);
         return query.isEmpty()
                 ? it.follow(name, from, after, follower, now)
-                : new OuterFollower(this, query.get(), after, follower, it.time(now)).follow(it, from);
+                : new OuterFollower(this, hub, query.get(), after, follower, it.time(now)).follow(it, from);
     }
 
     /** The query's answer from those of its parts. */

@@ -3,6 +3,7 @@ package skycube.outer.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.duckdb.DuckDbPool;
 import skycube.hub.model.Answer;
@@ -25,6 +27,7 @@ class OuterEvaluatorTest implements ResultStore {
             "SELECT bytes || '', latency_us, count(*) AS n FROM requests GROUP BY bytes, latency_us ORDER BY n DESC";
 
     private final Map<Address, List<byte[]>> disk = new HashMap<>();
+    private long nanos;
 
     @Test
     void aFinalIsReadFromTheDiskAfterARestartAndNeedsNoChild() throws Exception {
@@ -95,6 +98,23 @@ class OuterEvaluatorTest implements ResultStore {
         }
     }
 
+    @Test
+    void aWindowThatAlwaysFailsKeepsNoLaterOneFromItsFinal() throws Exception {
+        CompiledQuery query = compile(MANY_GROUPS);
+        List<Answer> costly = partsOf(query, 50_000);
+        var later = new Span(PlainSites.SPAN.start() + 60_000, PlainSites.SPAN.end());
+        List<Answer> cheap = new PlainSites(50, 1).answer(query.plans(), later, 0, () -> false);
+
+        try (var small = new DuckDbPool(new DuckDbPool.Limits(1, 512 << 20, 1 << 18))) {
+            OuterEvaluator evaluator = evaluator(small);
+            assertThatThrownBy(() -> evaluator.answer(query, costly)).hasMessageContaining("too costly");
+            nanos += Duration.ofMinutes(2).toNanos();
+            assertThatThrownBy(() -> evaluator.answer(query, costly)).hasMessageContaining("too costly");
+
+            assertThat(evaluator.answer(query, cheap).answer().isFinal()).isTrue();
+        }
+    }
+
     @Override
     public Optional<List<byte[]>> get(Address address) {
         return Optional.ofNullable(disk.get(address));
@@ -110,7 +130,8 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     private OuterEvaluator evaluator(DuckDbPool pool, long startedAt) {
-        return new OuterEvaluator(pool, new Lookups(() -> null), new OuterResultCache(this, 1 << 20), startedAt);
+        return new OuterEvaluator(
+                pool, new Lookups(() -> null), new OuterResultCache(this, 1 << 20), startedAt, () -> nanos);
     }
 
     private static List<Answer> partsOf(CompiledQuery query, int records) {
