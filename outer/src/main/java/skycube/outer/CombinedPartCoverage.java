@@ -44,7 +44,7 @@ public final class CombinedPartCoverage {
             Set<String> empty = Set.copyOf(part.sitesWithoutRecords());
             for (Coverage site : part.sites()) {
                 bySite.computeIfAbsent(site.site(), _ -> new ArrayList<>()).add(site);
-                if (!empty.contains(site.site())) {
+                if (site.complete() || !empty.contains(site.site())) {
                     recordsThrough.merge(site.site(), site.through(), Math::max);
                 }
             }
@@ -107,7 +107,8 @@ public final class CombinedPartCoverage {
     List<String> sitesWithoutRecords() {
         return sites().stream()
                 .map(Coverage::site)
-                .filter(site -> !recordsThrough.containsKey(site))
+                .filter(site -> parts.stream()
+                        .allMatch(part -> part.sitesWithoutRecords().contains(site) || !covers(part, site)))
                 .toList();
     }
 
@@ -167,10 +168,11 @@ public final class CombinedPartCoverage {
 
     /** A part lacks no site that its WHERE rules out. */
     private boolean isLacking(String site) {
-        return parts.stream()
-                .anyMatch(part -> part.missing().contains(site)
-                        && part.sites().stream()
-                                .noneMatch(covered -> covered.site().equals(site)));
+        return parts.stream().anyMatch(part -> part.missing().contains(site) && !covers(part, site));
+    }
+
+    private static boolean covers(Answer part, String site) {
+        return part.sites().stream().anyMatch(covered -> covered.site().equals(site));
     }
 
     private Coverage merged(String site) {

@@ -89,14 +89,14 @@ public final class AlertOutbox {
         setAlerts(owner, firing, 0, now);
     }
 
-    /** Those are all a rule's alerts now, in any state, and a window begins at such intervals. */
-    synchronized void setAlerts(String owner, List<Alert> alerts, long slideMillis, Now now) {
+    /** Those are all a rule's alerts now, in any state, and its windows are that long. */
+    synchronized void setAlerts(String owner, List<Alert> alerts, long windowMillis, Now now) {
         var kept = new HashSet<FiredAlert>();
         unfired.remove(owner);
         for (Alert alert : alerts) {
             if (alert.state() == Alert.State.FIRING) {
                 boolean isLate = alert.trueUntil() < now.elapsed() + timeOffset;
-                kept.add(fire(owner, alert, now.elapsed() + (isLate ? Math.min(slideMillis, LATE_PAGE_MILLIS) : 0)));
+                kept.add(fire(owner, alert, now.elapsed() + (isLate ? Math.min(windowMillis, LATE_PAGE_MILLIS) : 0)));
             } else {
                 unfired.computeIfAbsent(owner, _ -> new HashSet<>()).add(alert.labels());
             }

@@ -163,8 +163,8 @@ public final class Alerting {
     private String keepRunner(String name, QueryDefinition query, AlertRule settings) {
         String owner = query.idText() + " " + name;
         if (!runners.containsKey(owner)) {
-            Supplier<Rule> rule = () -> new Rule(
-                    name, settings, feed.shapeOf(query), query.windows().slide(), query.createdAt());
+            Supplier<Rule> rule =
+                    () -> new Rule(name, settings, feed.shapeOf(query), query.windows(), query.createdAt());
             var runner = new RuleRunner(
                     owner, name, query, rule, restoredOwners.getOrDefault(owner, OptionalLong.empty()), parts);
             runners.put(owner, runner);

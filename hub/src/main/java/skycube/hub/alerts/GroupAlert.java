@@ -47,7 +47,7 @@ final class GroupAlert {
     GroupAlert(Rule rule, SortedMap<String, String> labels, long time) {
         this.rule = rule;
         this.labels = labels;
-        runs = new TrueWindowRuns(rule.slideMillis());
+        runs = new TrueWindowRuns(rule.windows().slide());
         since = time;
     }
 
@@ -59,7 +59,7 @@ final class GroupAlert {
         listedIn = lastTrueIn;
         firedIn = stored.hasFired() ? lastTrueIn : NONE;
         awaitsNewWindow = true;
-        runs.restore(since, lastTrueIn);
+        runs.restore(since, lastTrueIn, rule.windows().length());
     }
 
     /** Whether only a proof of the row's absence can end it. */

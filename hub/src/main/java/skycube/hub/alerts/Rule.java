@@ -3,16 +3,16 @@ package skycube.hub.alerts;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import skycube.cube.WindowSeries;
 import skycube.wire.AlertRule;
 
 /**
  * What decides the alerts of one query.
  *
  * @param name the query's, which is the label {@code alertname}
- * @param slideMillis how often a window begins
  * @param createdAt windows that had ended by then raise no alert
  */
-record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, long slideMillis, long createdAt) {
+record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
     /** @param group the texts of the group columns */
     SortedMap<String, String> labelsOf(List<String> group) {
         var labels = new TreeMap<>(settings.labels());

@@ -75,12 +75,13 @@ final class RuleRunner {
 
     /**
      * The start of the oldest window that it must be shown after a break in its answers. A wait runs only through windows that the rule has
-     * seen, so it needs those that became final meanwhile.
+     * seen, so it needs those that became final meanwhile. One that ended as the newest began may not have been final yet.
      */
     OptionalLong replayFrom() {
         return resumesIn.stream()
                 .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
-                .map(end -> end - query.windows().length())
+                .map(end -> Math.max(
+                        query.windows().first(), end - 2 * query.windows().length()))
                 .findFirst();
     }
 
@@ -177,7 +178,7 @@ final class RuleRunner {
                 .setAlerts(
                         owner,
                         pagesOf(alerts),
-                        query.windows().slide(),
+                        query.windows().length(),
                         parts.clock().get());
         end();
     }

@@ -37,7 +37,7 @@ final class RuleState {
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
-        var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.slideMillis());
+        var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.windows().slide());
         // Each window begins without records, and a share such as ok / greatest(count(*), 1) is 0 then.
         boolean isTrueOfNothing = answer.rows().count() > 0
                 && answer.sitesWithoutRecords().size() == answer.sites().size();

@@ -74,10 +74,12 @@ final class TrueWindowRuns {
         }
     }
 
-    /** Takes back a run that was stored before a restart. Its last window is in doubt until it is reported again. */
-    void restore(long since, long last) {
+    /** Takes back a run that was stored before a restart. Those of its windows that may have been open then are in doubt until they are reported again. */
+    void restore(long since, long last, long windowMillis) {
         put(new Run(last - Math.max(0, last - since) / slideMillis * slideMillis, last, since));
-        doubted.add(last);
+        for (long window = last; window >= last - windowMillis; window -= slideMillis) {
+            onDoubt(window);
+        }
     }
 
     /** The run that has this window, whether or not some of it is in doubt. */

@@ -48,10 +48,10 @@ record WindowSites(
                 .toList();
     }
 
-    /** The sites that still have the window open, and have had no record for it. */
+    /** The sites that have had no record for the window. */
     List<String> withoutRecords() {
         return contributions.stream()
-                .filter(one -> one.siteTotals() == null && one.records() == 0 && !one.withholds() && !one.isComplete())
+                .filter(one -> one.records() == 0 && !one.withholds())
                 .map(SiteContribution::site)
                 .toList();
     }

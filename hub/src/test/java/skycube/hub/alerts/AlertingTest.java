@@ -29,6 +29,7 @@ class AlertingTest implements AnswerFeed {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<AnswerFollower> followers = new ArrayList<>();
     private final List<OptionalLong> followedFrom = new ArrayList<>();
+    private Now clock;
     private long twinPresentSince = Long.MAX_VALUE;
 
     @Test
@@ -75,12 +76,27 @@ class AlertingTest implements AnswerFeed {
         assertThat(followers.get(2).isOpen()).isFalse();
     }
 
+    @Test
+    void aLatePageOfASlidingRuleLastsAWindowAndNotASlide() {
+        queries.put("errors", rule(0, 1_000));
+        AlertOutbox outbox = startAt(100).outbox();
+        clock = new Now(200_000, 200_000);
+        offer(followers.getLast(), window(15).asFinal().with("x"));
+        offer(followers.getLast(), window(16).asFinal());
+
+        assertThat(outbox.next(0, new Now(209_000, 209_000))).singleElement().matches(page -> page.endsAt() > 209_000);
+    }
+
     private static QueryDefinition ruleThatWaits(long forMillis) {
+        return rule(forMillis, WINDOW_MILLIS);
+    }
+
+    private static QueryDefinition rule(long forMillis, long slideMillis) {
         return new QueryDefinition(
                 1,
                 "errors",
                 "",
-                new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
+                new WindowSeries(WINDOW_MILLIS, slideMillis, 0),
                 1_000,
                 false,
                 "test",
@@ -91,10 +107,10 @@ class AlertingTest implements AnswerFeed {
     }
 
     private Alerting startAt(int second) {
-        var now = new Now(1_000L * second, 1_000L * second);
+        clock = new Now(1_000L * second, 1_000L * second);
         var workers = new Alerting.Workers(tasks::add, tasks::add, tasks::add);
-        var alerting = new Alerting(this, store, workers, 1, 64 << 20, () -> now);
-        alerting.poll(now);
+        var alerting = new Alerting(this, store, workers, 1, 64 << 20, () -> clock);
+        alerting.poll(clock);
         runTasks();
         return alerting;
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skycube.cube.WindowSeries;
 import skycube.wire.AlertRule;
 
 /** Each seed makes one history, written as a T for each window that has the row, and delivers its finals late and shuffled. */
@@ -60,6 +61,11 @@ class AnswerOrderTest {
 
     private static Rule ruleThatWaits(int windows) {
         var settings = new AlertRule(windows * WINDOW_MILLIS, new TreeMap<>());
-        return new Rule("errors", settings, new AnswerFeed.Shape(List.of("domain"), false), WINDOW_MILLIS, 0);
+        return new Rule(
+                "errors",
+                settings,
+                new AnswerFeed.Shape(List.of("domain"), false),
+                new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
+                0);
     }
 }

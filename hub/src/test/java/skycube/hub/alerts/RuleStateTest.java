@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
+import skycube.cube.WindowSeries;
 import skycube.wire.AlertRule;
 
 /** Window number N runs from second 10 N. */
@@ -248,7 +249,7 @@ class RuleStateTest {
 
     @Test
     void windowsThatEndedBeforeTheRuleWasAddedRaiseNothing() {
-        use(new Rule("errors", rule.settings(), rule.shape(), 10_000, 25_000));
+        use(new Rule("errors", rule.settings(), rule.shape(), rule.windows(), 25_000));
 
         judge(26, window(1).asFinal().with("old"));
         judge(26, window(2).with("x"));
@@ -351,6 +352,19 @@ class RuleStateTest {
         assertThat(alerts()).containsExactly("x FIRING");
     }
 
+    @Test
+    void afterARestartTheWaitCountsNoSlidingWindowThatWasStillOpen() {
+        use(new Rule("errors", rule(20, false).settings(), rule.shape(), new WindowSeries(60_000, 10_000, 0), 0));
+        for (int open = 0; open < 6; open++) {
+            judge(1, window(open).with("x"));
+        }
+
+        state = new RuleState(rule, state.toStored());
+        judge(45, window(3).asFinal());
+
+        assertThat(alerts()).doesNotContain("x FIRING");
+    }
+
     private void use(Rule other) {
         rule = other;
         state = new RuleState(other);
@@ -375,7 +389,7 @@ class RuleStateTest {
                 "errors",
                 settings,
                 new AnswerFeed.Shape(List.of("domain"), hasUpperLimit),
-                MadeUpAnswer.WINDOW_MILLIS,
+                new WindowSeries(MadeUpAnswer.WINDOW_MILLIS, MadeUpAnswer.WINDOW_MILLIS, 0),
                 0);
     }
 }
