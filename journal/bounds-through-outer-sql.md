@@ -26,10 +26,18 @@ A percentile's bounds come from further columns of its part's table. They are lo
 The first draft built a part's table before the test for sure rows had asked for its columns. DuckDB refused that SQL, and the query silently had no bounds.
 So the tests demand sure rows, and not only true ones.
 
+## Further columns, and a LIMIT
+
+[The table of rules](pages-of-each-rule.md) showed that a ratio and a top list were still silent in a flood once `count(DISTINCT path)` stood beside them. Their only part was by domain and path,
+so any withheld record might belong to any domain. Totals that decide HAVING or a LIMIT now get a part by the query's own groups, which takes those clauses. That costs one more view, which prunes.
+
+Where the hub applies a LIMIT by a count or a sum, `LimitTestWriter` bounds a row's rank: each group that is far behind needs many of the withheld records to pass it.
+In any other order a row is sure only if the part has no more groups than the LIMIT.
+
 ## What remains
 
-A row stays `_maybe` under a LIMIT that the hub applies, as with `ORDER BY count(DISTINCT path) DESC LIMIT 10`, and under DISTINCT or a test of a rank.
-To settle it, the hub must count the groups that may come before it. The bounded SQL has already dropped those that fail HAVING by their estimates, and knows nothing of the unlisted ones.
+A row stays `_maybe` under any other LIMIT that the hub applies, and under DISTINCT or a test of a rank. To settle it, the hub must count the groups that may come before it,
+and it knows nothing of the unlisted ones. For that reason a mean over a subquery's rows has no bounds either.
 
 ## Cost
 

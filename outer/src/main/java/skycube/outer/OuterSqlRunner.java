@@ -166,7 +166,7 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                             .orElse(OptionalLong.empty());
             values.add(withheld.isPresent() ? withheld.getAsLong() : null);
         }
-        values.add(null); // The row has no place.
+        values.add(part.unlisted() == null ? Math.max(0L, part.rows().count() - 1L) : null);
         return values;
     }
 

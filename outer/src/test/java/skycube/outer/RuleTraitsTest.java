@@ -12,6 +12,8 @@ import skycube.sql.Plan;
 
 /** What alerts need to know of a rule is the same however it is spelled, and wherever it runs. */
 class RuleTraitsTest {
+    private static final String HITS = "(SELECT domain, count(*) AS n FROM requests GROUP BY 1)";
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         true  | coalesce(sum(bytes), 0) < 2000000
@@ -21,7 +23,12 @@ class RuleTraitsTest {
         true  | least(count(*), 1000) < 500
         true  | abs(count(*) - 1000) > 500
         true  | CASE WHEN count(*) < 100 THEN 1 ELSE 0 END = 1
-        true  | sum(bytes) IS NULL
+        true  | count(*) < 100 * count(DISTINCT site)
+            true  | ln(count(*)) < 5
+            false | count(DISTINCT path) / count(*) > 0.9
+            false | countif(status >= 500) > 0.01 * count(*) + 3 * sqrt(0.01 * count(*))
+            false | ln(countif(status >= 500) + 1) > 2
+            true  | sum(bytes) IS NULL
         true  | max(ts) < now() - INTERVAL 10 SECOND
         true  | len(list(DISTINCT path ORDER BY path)) < 200
         true  | NOT bool_or(status = 200)
@@ -44,9 +51,11 @@ class RuleTraitsTest {
     void aConditionIsAnUpperLimitOrNotWhateverOtherColumnsTheRuleHas(boolean isUpperLimit, String having)
             throws Exception {
         for (String column : List.of("count(*)", "printf('%d', count(*))")) {
-            assertThat(hasUpperLimit("SELECT domain, " + column + " FROM requests GROUP BY domain HAVING " + having))
-                    .as(column)
-                    .isEqualTo(isUpperLimit);
+            for (String rule : List.of(
+                    "SELECT domain, %s FROM requests GROUP BY domain HAVING %s", "SELECT %s FROM requests HAVING %s")) {
+                String sql = rule.formatted(column, having);
+                assertThat(hasUpperLimit(sql)).as(sql).isEqualTo(isUpperLimit);
+            }
         }
     }
 
@@ -57,6 +66,13 @@ class RuleTraitsTest {
                 "FROM (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR status IN (200 AS fine, 500 AS bad)) WHERE bad %s 9",
                 "SELECT domain FROM requests WHERE domain IN (SELECT domain FROM requests WHERE status = 500) GROUP BY 1 HAVING count(*) %s 9",
                 "FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE EXISTS (FROM owners WHERE n %s price)",
+                "SELECT owner FROM " + HITS + " JOIN owners USING (domain) GROUP BY 1 HAVING sum(n) %s sum(price)",
+                "FROM " + HITS + " QUALIFY n %s 0.5 * lag(n) OVER (ORDER BY domain)",
+                "SELECT site FROM requests GROUP BY 1 QUALIFY count(*) %s avg(count(*)) OVER ()",
+                "FROM " + HITS + " WHERE n %s (SELECT avg(n) FROM " + HITS + ")",
+                "FROM (SELECT domain, site, count(*) AS own FROM requests GROUP BY ALL) JOIN " + HITS
+                        + " USING (domain) WHERE own / n %s 0.25",
+                "SELECT domain FROM requests LEFT JOIN owners USING (domain) GROUP BY 1 HAVING count(*) %s if(max(price) IS NULL, 20, max(price))",
                 "FROM (SELECT 'a' AS k, count(*) AS n FROM requests UNION ALL SELECT 'b', sum(bytes) FROM requests) WHERE #2 %s 9"
             })
     void aCountIsTracedThroughTheQueriesAroundIt(String sql) throws Exception {
@@ -75,7 +91,9 @@ class RuleTraitsTest {
         d              ; SELECT d, e / n FROM (SELECT domain AS d, count(*) AS n FROM requests GROUP BY 1) JOIN (SELECT domain, sum(bytes) AS e FROM requests GROUP BY 1) ON d = domain
         who            ; SELECT domain IN (SELECT domain FROM owners) AS who, count(*) FROM requests GROUP BY 1
         who            ; SELECT if(place < 3, domain, '') AS who, sum(n) FROM (SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1) GROUP BY 1
-        url            ; SELECT 'https://' || domain AS url, count(DISTINCT path) FROM requests GROUP BY domain
+        site metric    ; UNPIVOT (SELECT site, format_bytes(count(*)) AS volume FROM requests GROUP BY 1) ON volume INTO NAME metric VALUE v
+            site           ; SELECT site, note FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (SELECT n || ' failed' AS note)
+            url            ; SELECT 'https://' || domain AS url, count(DISTINCT path) FROM requests GROUP BY domain
         status         ; FROM (SELECT status, site, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR site IN ('fra', 'ams'))
         """)
     void theseKeysTellTheRowsApart(String keys, String sql) throws Exception {
@@ -92,6 +110,8 @@ class RuleTraitsTest {
                 "SELECT owner, count(*) FROM requests JOIN owners USING (domain) GROUP BY domain, owner",
                 "SELECT status, count(*) FROM requests JOIN owners USING (domain) GROUP BY status, owner",
                 "SELECT owner, n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) JOIN owners USING (domain)",
+                "SELECT owner, count(*) FROM requests JOIN owners USING (domain) GROUP BY owner, price",
+                "SELECT COLUMNS(*)::VARCHAR FROM " + HITS,
                 "SELECT count(*) FROM requests UNION ALL SELECT sum(bytes) FROM requests"
             })
     void theseRulesLeaveOutWhatTellsTheirRowsApart(String sql) throws Exception {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,6 @@ public final class Growth {
 
     /** A count or a sum of a row's own records. */
     public static final Growth TOTAL = ofDegree(LINEAR);
-
-    /** A count or a sum of all rows' records. A row's own outgrow it, so that a share which is too small counts as an upper limit. */
-    public static final Growth GRAND_TOTAL = ofDegree(LINEAR - 1);
 
     public static final Growth NULL = new Growth(List.of());
 
@@ -126,16 +124,47 @@ public final class Growth {
         return isSteady() == other.isSteady() ? choice(Condition.STEADY, this, other) : isSteady() ? other : this;
     }
 
-    /** The sum of this value over rows whose number grows like that. */
-    public Growth summedOver(Growth rows) {
-        long least = rows.branches.getFirst().degree();
+    /**
+     * The sum of this value over some rows. A sum by more keys outgrows one by fewer, so that a share which is too small counts as an upper limit.
+     *
+     * @param keys by how many of a record's columns the sums are told apart
+     * @param areRowsFew whether the rows are groups, whose number grows more slowly than that of their records
+     */
+    public Growth summed(int keys, boolean areRowsFew) {
+        long ofRecords = LINEAR - 1 + keys;
+        long ofRows = areRowsFew ? ofRecords - LINEAR / 2 : ofRecords;
+        LongUnaryOperator degree = own -> own <= 0 ? ofRows : own < LINEAR * 3 / 2 ? ofRecords : own;
         List<Branch> summands =
                 branches.stream().filter(branch -> !branch.terms.isEmpty()).toList();
         Set<Term> terms = summands.stream()
                 .flatMap(branch -> branch.terms.stream())
-                .map(term -> new Term(term.degree > LINEAR ? term.degree : least, term.isPositive))
+                .map(term -> new Term(degree.applyAsLong(term.degree), term.isPositive))
                 .collect(Collectors.toSet());
         return anyOf(Stream.of(new Branch(terms, null, summands.stream().anyMatch(Branch::mayLapse))));
+    }
+
+    /** A typical value of all rows. A row's own outgrows it, as it does their sum. */
+    public Growth ofAllRows() {
+        return withDegrees(degree -> degree < LINEAR * 3 / 2 ? Math.min(degree, LINEAR - 1) : degree);
+    }
+
+    /** @param exponent above zero. A logarithm grows like a very small one */
+    public Growth toThePowerOf(double exponent) {
+        boolean isPositive =
+                branches.stream().flatMap(branch -> branch.terms.stream()).allMatch(Term::isPositive);
+        return isPositive
+                ? withDegrees(degree -> (long) Math.copySign(Math.ceil(Math.abs(degree) * exponent), degree))
+                : functionOf(List.of(this));
+    }
+
+    private Growth withDegrees(LongUnaryOperator change) {
+        return anyOf(branches.stream()
+                .map(branch -> new Branch(
+                        branch.terms.stream()
+                                .map(term -> new Term(change.applyAsLong(term.degree), term.isPositive))
+                                .collect(Collectors.toSet()),
+                        null,
+                        branch.mayLapse)));
     }
 
     /** @param operator such as {@code <=} */

@@ -41,7 +41,7 @@ final class PlanGrowth {
             case IntegerDivision(NumericTerm dividend, NumericTerm divisor) ->
                 of(dividend).over(of(divisor));
             case ConditionalTerm(var condition, var whenTrue, var otherwise) ->
-                Growth.choice(of(condition), of(whenTrue), of(otherwise));
+                ofChoice(condition, whenTrue, otherwise);
             case NullSkippingTerm(var _, var left, var right) ->
                 testsForNull(left)
                         ? Growth.choice(Growth.Condition.PRESENCE, Growth.of(0), of(right))
@@ -54,6 +54,15 @@ final class PlanGrowth {
                     case DIVIDE -> of(left).over(of(right));
                 };
         };
+    }
+
+    /** The dialect spells a null as {@code nullif(0, 0)}, whose other branch is never taken. */
+    private static Growth ofChoice(HavingCondition condition, NumericTerm whenTrue, NumericTerm otherwise) {
+        if (condition instanceof HavingCondition.Compare(var comparison, NumericTerm.Constant left, var right)
+                && left.equals(right)) {
+            return of(comparison.holds(0) ? whenTrue : otherwise);
+        }
+        return Growth.choice(of(condition), of(whenTrue), of(otherwise));
     }
 
     /** The dialect spells {@code x IS NULL}, for an aggregate, as {@code coalesce(x * 0, 1) = 1}. */

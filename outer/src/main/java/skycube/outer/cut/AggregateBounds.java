@@ -26,6 +26,13 @@ record AggregateBounds(
         if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
             return Optional.of(ofTotal(node, total));
         }
+        if (functionOf(node).matches("min|max")
+                && childrenOf(node).size() == 1
+                && isAligned
+                && tables.isNumberOfMainKeys(node)) {
+            // All of a group's records have that value.
+            return Optional.of(new Ends(node, node, syntax.template("_0 IS NOT NULL", node), true, false));
+        }
         return Optional.of(node)
                 .filter(call -> functionOf(call).matches("count|count_star|countif"))
                 .map(call -> ofSum(call, call, !functionOf(call).equals("countif"), noLimit("BIGINT")));
@@ -62,6 +69,9 @@ record AggregateBounds(
     }
 
     private JsonNode ofRow(SiteAggregate total, String end) {
+        if (total.merge() == OutputMergeRule.NONE && !selection.hasPlainGroups()) {
+            return tables.ofEachSet(table -> table.endOfRow(total, end));
+        }
         return isAligned ? tables.mainTable().endOfRow(total, end) : noLimit(total.type());
     }
 

@@ -22,7 +22,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
 
-/** Cuts one aggregation over the records. If it has one aligned part, that takes HAVING, ORDER BY and LIMIT, and may be the whole query. */
+/** Cuts one aggregation over the records. If its main part is aligned, that takes HAVING, ORDER BY and LIMIT, and may be the whole query. */
 final class AggregationCutter {
     private final RecordsRead read;
     private final DuckDbSyntaxService syntax;
@@ -63,7 +63,7 @@ final class AggregationCutter {
 
     /** @param names the columns' names if the selection is the whole query */
     OuterSqlFragment cut(Optional<List<String>> names) {
-        ClausePushdown folding = isAligned && layout.shares().size() == 1
+        ClausePushdown folding = isAligned
                 ? ClausePushdown.of(plainPart, selection, printer, dropsGroups())
                 : ClausePushdown.none(plainPart, selection.having());
         Optional<List<String>> whole = names.flatMap(known -> outputsOfWhole(folding, known));
@@ -106,6 +106,7 @@ final class AggregationCutter {
     /** The part's outputs, if it can be the whole query. */
     private Optional<List<String>> outputsOfWhole(ClausePushdown folding, List<String> names) {
         boolean isAllFolded = folding.isOrdered()
+                && layout.shares().size() == 1
                 && folding.having().isEmpty()
                 && !dropsGroups()
                 && selection.treatsGroupsApart()
@@ -176,7 +177,7 @@ final class AggregationCutter {
                             ? Optional.<Ends>empty()
                             : endsWriter.of(item))
                     .toList();
-            List<JsonNode> further = BoundedQuery.furtherColumns(ends, isSure(folding, tables.mainTable(), endsWriter));
+            List<JsonNode> further = BoundedQuery.furtherColumns(ends, isSure(folding, tables, endsWriter));
             var _ = ofBoundedSize(array(further));
             return Optional.of(
                     new BoundedQuery(writer.complete(draft, further), ends, ends.size() + (hasRowColumn ? 1 : 0)));
@@ -189,19 +190,20 @@ final class AggregationCutter {
     }
 
     /** A test that a group surely has records, and surely passes HAVING, QUALIFY and LIMIT. */
-    private JsonNode isSure(ClausePushdown folding, GroupTable main, BoundsSqlWriter ends) {
-        if (!keepsPassingGroups(keepsPartsRows(folding))) {
-            return syntax.template("false");
-        }
-        boolean isPruned = folding.part().limit().isPresent()
-                || folding.having().size() < selection.having().size();
-        JsonNode isListed = isPruned
-                ? syntax.template("NOT _0", main.isRowInDoubt())
+    private JsonNode isSure(ClausePushdown folding, GroupTableUnion tables, BoundsSqlWriter ends) {
+        JsonNode isWithinLimit = selection
+                .limit()
+                .filter(_ -> !keepsPartsRows(folding))
+                .map(new LimitTestWriter(syntax, selection, tables)::write)
+                .orElseGet(() -> syntax.template("true"));
+        JsonNode isListed = folding.prunes()
+                ? syntax.template("NOT _0", tables.mainTable().isRowInDoubt())
                 : syntax.template(
                         selection.groups().isEmpty() ? "true" : "_0 > 0",
                         SiteAggregate.count(RecordPredicate.TRUE).node());
         return ends.and(List.of(
                 isListed,
+                isWithinLimit,
                 ends.surely(folding.having()),
                 ends.surely(selection.qualify().stream().toList())));
     }

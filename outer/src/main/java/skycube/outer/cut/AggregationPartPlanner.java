@@ -18,6 +18,7 @@ import skycube.cube.Column;
 import skycube.outer.cut.RecordsRelation.Join;
 import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.Builtins;
+import skycube.outer.tree.Trees;
 
 /**
  * Decides which parts an aggregation needs. Aggregates that need different keys with many values get a part each, since one part would
@@ -54,7 +55,8 @@ final class AggregationPartPlanner {
         }
         Selection merged = withFormulas(true);
         boolean hasPercentiles = ifAligned.calls().size() < merged.calls().size();
-        List<Share> aligned = hasPercentiles ? alignedShares(maxParts - 1) : List.of();
+        List<Share> aligned =
+                hasPercentiles || picksGroupsByTotals(ifAligned) ? alignedShares(maxParts - 1) : List.of();
         selection = aligned.isEmpty() ? merged : ifAligned;
         shares.addAll(aligned);
         callsByKeys(maxParts - aligned.size()).forEach(calls -> shares.add(shareOf(written.groups(), calls)));
@@ -123,6 +125,20 @@ final class AggregationPartPlanner {
                         : Builtins.isAggregate(node)
                                 ? formulas.of(node).orElseGet(() -> formulas.withExtremeAsTotal(node))
                                 : null));
+    }
+
+    /**
+     * Whether plain totals decide which groups are listed. In a part with further keys, any withheld record may belong to any group,
+     * so a flood would leave that in doubt.
+     */
+    private boolean picksGroupsByTotals(Selection ifAligned) {
+        Stream<JsonNode> firstSort =
+                ifAligned.order().stream().limit(written.limit().isPresent() ? 1 : 0);
+        return written.hasPlainGroups()
+                && !written.groups().isEmpty()
+                && Stream.concat(ifAligned.having().stream(), firstSort)
+                        .anyMatch(term -> Trees.containsOwn(term, node -> Trees.is(node, "TOTAL")))
+                && isAligned(shareOf(written.groups(), List.of()));
     }
 
     /** An aligned part for all groups and for each grouping set, or none if that cannot be. */

@@ -150,6 +150,11 @@ record BoundsSqlWriter(
                         .filter(_ -> operands.size() == 2);
             case "round", "floor", "ceil" ->
                 ofRounded(value, operands.getFirst(), operands.subList(1, operands.size()));
+            case "abs" -> ofNumber(operands.getFirst()).map(this::ofMagnitude);
+            case "sqrt", "ln", "log", "log2", "log10" ->
+                ofNumber(operands.getFirst())
+                        .filter(_ -> operands.size() == 1)
+                        .map(ends -> ofRisingAboveZero(value, ends));
             case "greatest", "least" -> reduced(operands, (left, right) -> ofExtreme(functionOf(value), left, right));
             case "OPERATOR_CAST" ->
                 ofNumber(value.get("child"))
@@ -193,6 +198,26 @@ record BoundsSqlWriter(
         return ofNumber(value)
                 .filter(_ -> Constant.isConstant(array(places)))
                 .map(ends -> ends.map(end -> with(call, "children", Lists.concat(List.of(end), places))));
+    }
+
+    private Ends ofMagnitude(Ends ends) {
+        return new Ends(
+                syntax.template("greatest(_0, -_1, 0)", ends.low(), ends.high()),
+                syntax.template("CASE WHEN _0 <= _1 THEN greatest(-_0, _1) END", ends.low(), ends.high()),
+                ends.hasValue(),
+                true,
+                true);
+    }
+
+    private Ends ofRisingAboveZero(JsonNode call, Ends ends) {
+        Ends image =
+                ends.map(end -> with(call, "children", List.of(syntax.template("CASE WHEN _0 > 0 THEN _0 END", end))));
+        return new Ends(
+                image.low(),
+                image.high(),
+                ends.hasValue(),
+                true,
+                functionOf(call).equals("sqrt"));
     }
 
     /** A value that is surely there bounds the result on its side. */

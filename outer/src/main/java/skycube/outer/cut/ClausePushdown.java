@@ -56,6 +56,11 @@ record ClausePushdown(SiteQueryDraft part, List<JsonNode> having, boolean isOrde
                 order.isPresent());
     }
 
+    /** Whether the part leaves groups out. */
+    boolean prunes() {
+        return part.limit().isPresent() || !part.having().isEmpty();
+    }
+
     /** The LIMIT and the OFFSET together. It is empty unless they are plain numbers. */
     static OptionalLong rowsNeeded(JsonNode modifier, DuckDbSyntaxService syntax) {
         if (!is(modifier, "LIMIT_MODIFIER") || !modifier.hasNonNull("limit")) {

@@ -120,6 +120,11 @@ final class ColumnLineage {
         return select;
     }
 
+    /** The traced columns of one table of a FROM clause, or none if they cannot be told. */
+    List<Field> fieldsOf(JsonNode table) {
+        return from(table).fields();
+    }
+
     static boolean isByName(JsonNode setOperation) {
         return setOperation.path("setop_type").asText().equals("UNION_BY_NAME");
     }
@@ -194,7 +199,7 @@ final class ColumnLineage {
                 groups.add(value);
             } else {
                 value = aggregates.isEmpty()
-                        ? columnRef(column.name())
+                        ? unpivoted(table, columns.size() - items.size(), from, groups)
                         : scope.bind(aggregates.get((items.size() - groups.size()) % aggregates.size()));
             }
             items.add(new Field("", column.name(), value));
@@ -208,6 +213,21 @@ final class ColumnLineage {
                 List.of(),
                 List.of(),
                 from.knowsAllFields() && !columns.isEmpty());
+    }
+
+    /**
+     * After the columns that it keeps, an UNPIVOT has names, and then values. A value is that of any column which it has not kept.
+     *
+     * @param placeFromEnd 1 for the last column
+     */
+    private JsonNode unpivoted(JsonNode table, int placeFromEnd, From source, List<JsonNode> kept) {
+        List<JsonNode> values = Field.values(source.fields()).stream()
+                .filter(value -> kept.stream().noneMatch(own -> own.path(INPUT).equals(value.path(INPUT))))
+                .toList();
+        if (placeFromEnd > table.path("unpivot_names").size()) {
+            return syntax.template("''");
+        }
+        return values.isEmpty() ? columnRef("untraced") : with(syntax.template("coalesce(0)"), "children", values);
     }
 
     private From from(JsonNode table) {

@@ -94,7 +94,7 @@ public record CutQuery(
         return PART_TABLE + part;
     }
 
-    /** The table whose only row has what the sites withhold of each of that part's counts and sums, or null. */
+    /** The table whose only row has what the sites withhold of each of that part's counts and sums, or null. As its place it has the part's last one, if no row is unlisted. */
     public static String tableOfWithheld(int part) {
         return "_withheld" + part;
     }

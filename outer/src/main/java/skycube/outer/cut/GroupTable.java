@@ -192,6 +192,20 @@ final class GroupTable {
                 total.type());
     }
 
+    /** The most that such a total can come to over all groups, or null. */
+    JsonNode mostOfAllGroups(SiteAggregate total) {
+        return syntax.template(
+                "(SELECT coalesce(sum(CAST(%s AS HUGEINT)), 0) FROM %s) + _0"
+                        .formatted(nameOf(total), CutQuery.tableOfPart(partNumber)),
+                withheld(total));
+    }
+
+    /** The greatest place that a row of the part's true answer can have, or null. */
+    JsonNode lastPlace() {
+        return syntax.template(
+                "(SELECT " + CutQuery.ROW_COLUMN + " FROM " + CutQuery.tableOfWithheld(partNumber) + ")");
+    }
+
     /** One end of a total in the group's only row, if the finished table is aligned. */
     JsonNode endOfRow(SiteAggregate total, String end) {
         return ofOnlyRow(nameOf(total) + end, total.type());

@@ -2,6 +2,8 @@ package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.NodeFactory;
 
@@ -75,7 +78,7 @@ final class GroupTableUnion {
     JsonNode aggregate(JsonNode node) {
         if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
             return total.merge() == OutputMergeRule.NONE && !selection.hasPlainGroups()
-                    ? ofEachSet(total)
+                    ? ofEachSet(table -> table.merged(total))
                     : mainTable().merged(total);
         }
         return asTotal(node)
@@ -94,11 +97,35 @@ final class GroupTableUnion {
                         .withheld(asTotal(node).orElseGet(() -> weighted(node).recordsOf(node)))));
     }
 
+    /** Whether that call, which has no formula, aggregates a number that follows from the main part's keys. */
+    boolean isNumberOfMainKeys(JsonNode call) {
+        return !selection.groups().isEmpty()
+                && shareOf(call) == 0
+                && !call.hasNonNull("filter")
+                && !contains(call, node -> is(node, "TOTAL"))
+                && read.typeOf(call).filter(Constant::isNumberType).isPresent();
+    }
+
+    /** The most that a count, a sum or a count of distinct values can come to over all groups. The tables must be finished. */
+    Optional<JsonNode> mostOfAllGroups(JsonNode node) {
+        return SiteAggregate.of(node)
+                .filter(total -> total.merge().addsUp())
+                .map(mainTable()::mostOfAllGroups)
+                .or(() -> shareOf(node) < 0
+                        ? Optional.empty()
+                        : asTotal(node).map(tables.get(shareOf(node))::mostOfAllGroups));
+    }
+
     /**
      * The condition that a group is one of the query's. The rows of a coarser set's part would otherwise make groups of their own
      * in the finer sets. As HAVING it also makes a SELECT of constants an aggregation.
+     *
+     * @param isPruned whether the main part has dropped groups that the others still have
      */
-    JsonNode isRealGroup() {
+    JsonNode isRealGroup(boolean isPruned) {
+        if (isPruned && tables.size() > 1) {
+            return syntax.template("count(_0) > 0", mainTable().weight());
+        }
         return selection.hasPlainGroups() || selection.groups().isEmpty() || tables.size() == 1
                 ? syntax.template("count(*) >= 0")
                 : syntax.template("count(_0) > 0 OR _1", mainTable().weight(), isSet(List.of()));
@@ -121,15 +148,12 @@ final class GroupTableUnion {
                 List.of());
     }
 
-    /** Each grouping set takes the total from its own part. */
-    private JsonNode ofEachSet(SiteAggregate total) {
+    /** Each grouping set takes the value from its own part. */
+    JsonNode ofEachSet(Function<GroupTable, JsonNode> value) {
         JsonNode choice = syntax.template("NULL");
         for (List<JsonNode> set : selection.groupingSets()) {
             choice = syntax.template(
-                    "if(_0, _1, _2)",
-                    isSet(set),
-                    tables.get(partPlanner.shareOfSet(set)).merged(total),
-                    choice);
+                    "if(_0, _1, _2)", isSet(set), value.apply(tables.get(partPlanner.shareOfSet(set))), choice);
         }
         return choice;
     }

@@ -11,6 +11,7 @@ import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.modifier;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
+import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ record HiddenGroupCheck(ColumnLineage lineage) {
                 .flatMap(input -> input.definitions().stream())
                 .toList();
         return select.groups()
-                .map(groups -> !groups.stream().allMatch(group -> followsWithLookups(group, known)))
+                .map(groups -> !groups.stream().allMatch(group -> followsWithLookups(group, known, select)))
                 .orElseGet(() -> ColumnLineage.tablesOf(query.path(isQuery(query) ? "from_table" : "source"))
                         .filter(ColumnLineage::readsRecords)
                         .map(table -> is(table, "PIVOT") ? table : table.at("/subquery/node"))
@@ -112,13 +113,24 @@ record HiddenGroupCheck(ColumnLineage lineage) {
                 node -> isExpression(node) && known.stream().anyMatch(one -> same(one, node)) ? integer(0) : null));
     }
 
-    /** As {@link #follows}, and a lookup's columns all follow from any one of them. */
+    /** As {@link #follows}, and a lookup's columns all follow from those that it is joined by. */
     @SuppressWarnings("ReferenceEquality")
-    private boolean followsWithLookups(JsonNode group, List<JsonNode> known) {
+    private boolean followsWithLookups(JsonNode group, List<JsonNode> known, Select select) {
+        var joinedByOthers = new ArrayList<JsonNode>();
+        Lists.<JsonNode>concat(select.joinConditions(), select.where()).stream()
+                .filter(test -> contains(
+                        test,
+                        node -> lineage.inputOf(node)
+                                .filter(input -> ColumnLineage.readsRecords(input.table()))
+                                .isPresent()))
+                .filter(test -> is(test, "COMPARE_EQUAL") && !follows(test, known))
+                .forEach(test -> visit(
+                        test, node -> lineage.inputOf(node).ifPresent(input -> joinedByOthers.add(input.table()))));
         List<JsonNode> lookups = known.stream()
                 .flatMap(value -> lineage.inputOf(value).stream())
                 .map(ColumnLineage.Input::table)
-                .filter(table -> !ColumnLineage.readsRecords(table))
+                .filter(table -> !ColumnLineage.readsRecords(table)
+                        && joinedByOthers.stream().noneMatch(other -> other == table))
                 .toList();
         return follows(
                 rewrite(

@@ -1,10 +1,14 @@
 package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.integer;
+import static skycube.outer.tree.Trees.contains;
+import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.lower;
+import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
 
@@ -36,8 +40,8 @@ final class KeyColumnClassifier {
     }
 
     /**
-     * For each of the query's columns, whether it is a key. A text that cannot be traced counts as one, since it can have no bounds,
-     * and may well be all that tells rows apart.
+     * For each of the query's columns, whether it is a key. A text that cannot be traced counts as one, since it may well be all that tells rows apart,
+     * unless it may be made from a total.
      */
     List<Boolean> of(JsonNode query, List<TypedColumn> columns) {
         Optional<List<ColumnLineage.Output>> outputs =
@@ -46,7 +50,8 @@ final class KeyColumnClassifier {
                 .mapToObj(place -> switch (outputs.map(all -> of(all.get(place).definitions()))
                         .orElse(Kind.UNTRACED)) {
                     case KEY -> true;
-                    case UNTRACED -> columns.get(place).type().equals("VARCHAR");
+                    case UNTRACED ->
+                        columns.get(place).type().equals("VARCHAR") && !contains(query, this::hidesUseOfTotal);
                     case COMPUTED -> false;
                 })
                 .toList();
@@ -64,6 +69,30 @@ final class KeyColumnClassifier {
     /** @param value one whose names are traced */
     boolean isKey(JsonNode value) {
         return of(value, false) == Kind.KEY;
+    }
+
+    /** Whether it is a SELECT that computes from totals where no name is traced: over COLUMNS, or in a lateral table. */
+    private boolean hidesUseOfTotal(JsonNode query) {
+        if (!is(query, "SELECT_NODE")) {
+            return false;
+        }
+        List<JsonNode> tables = ColumnLineage.tablesOf(query.get("from_table")).toList();
+        List<String> totals = tables.stream()
+                .filter(ColumnLineage::readsRecords)
+                .flatMap(table -> lineage.fieldsOf(table).stream())
+                .filter(field -> !isKey(field.value()))
+                .map(field -> lower(field.name()))
+                .toList();
+        return (!totals.isEmpty()
+                        && query.get("select_list")
+                                .valueStream()
+                                .anyMatch(item -> !is(item, "STAR") && containsOwn(item, node -> is(node, "STAR"))))
+                || tables.stream()
+                        .filter(table -> !ColumnLineage.readsRecords(table))
+                        .anyMatch(table -> contains(
+                                table,
+                                node -> is(node, "COLUMN_REF")
+                                        && totals.contains(lower(namesOf(node).getLast()))));
     }
 
     private Kind of(List<ColumnLineage.Definition> definitions) {

@@ -72,7 +72,7 @@ final class OuterAggregationWriter {
                 "having",
                 allOf(Lists.concat(
                         clausePushdown.having().stream().map(this::overTable).toList(),
-                        List.of(tables.isRealGroup()))));
+                        List.of(tables.isRealGroup(clausePushdown.prunes())))));
         select.set("qualify", selection.qualify().map(this::overTable).orElse(null));
         return modified(
                 select,

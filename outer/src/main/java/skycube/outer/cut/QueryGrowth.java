@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.elements;
@@ -13,10 +14,14 @@ import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skycube.outer.cut.ColumnLineage.Select;
@@ -137,8 +142,9 @@ final class QueryGrowth {
             case "CONJUNCTION_AND", "CONJUNCTION_OR" -> valueOf(all(operands, select));
             case "OPERATOR_NOT" -> valueOf(all(operands, select).not());
             case "COMPARE_BETWEEN" -> valueOf(all(RecordPredicateTranslator.between(node), select));
-            case "OPERATOR_IS_NOT_NULL" -> valueOf(hasValue(operands.getFirst()));
-            case "OPERATOR_IS_NULL" -> valueOf(hasValue(operands.getFirst()).not());
+            case "OPERATOR_IS_NOT_NULL" -> valueOf(hasValue(operands.getFirst(), select));
+            case "OPERATOR_IS_NULL" ->
+                valueOf(hasValue(operands.getFirst(), select).not());
             // The names that are not traced are its parameters.
             case "LAMBDA" ->
                 Growth.functionOf(inputsIn(node).stream().map(this::ofInput).toList());
@@ -184,9 +190,13 @@ final class QueryGrowth {
         return found;
     }
 
-    /** What is computed from records is null for want of them. */
-    private Condition hasValue(JsonNode value) {
-        return new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
+    /** What is computed from records is null for want of them. A group's first record brings all that a lookup has for it. */
+    private Condition hasValue(JsonNode value, Select select) {
+        boolean isOfLookup = functionOf(value).matches("min|max|any_value")
+                && !value.hasNonNull("filter")
+                && select.groups().filter(groups -> !groups.isEmpty()).isPresent()
+                && inputsIn(value).stream().noneMatch(input -> ColumnLineage.readsRecords(input.table()));
+        return isOfLookup || new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
     }
 
     private Growth ofChoice(JsonNode choice, Select select) {
@@ -216,6 +226,9 @@ final class QueryGrowth {
                     "epoch_ms 1" -> operands.getFirst();
             case "- 1" -> operands.getFirst().negated();
             case "abs 1" -> operands.getFirst().or(operands.getFirst().negated());
+            case "sqrt 1" -> operands.getFirst().toThePowerOf(0.5);
+            case "ln 1", "log 1", "log2 1", "log10 1" ->
+                operands.getFirst().toThePowerOf(0.1).minus(Growth.STEADY);
             case "+ 2" -> operands.getFirst().plus(operands.getLast());
             case "- 2" -> operands.getFirst().minus(operands.getLast());
             case "date_diff 3", "datediff 3" -> operands.getLast().minus(operands.get(1));
@@ -233,8 +246,10 @@ final class QueryGrowth {
         if (name.matches("(dense_|percent_)?rank|rank_dense|row_number|ntile|cume_dist")) {
             return putsLeastFirst(elements(call.get("orders")), select) ? Growth.UNKNOWN : Growth.STEADY;
         }
-        Growth rows =
-                isWindow(call) || select.groups().filter(List::isEmpty).isPresent() ? Growth.GRAND_TOTAL : Growth.TOTAL;
+        List<JsonNode> groups = select.groups().filter(_ -> !isWindow(call)).orElse(List.of());
+        int keys = groups.isEmpty()
+                ? 0
+                : Math.max(1, recordColumnsIn(array(groups)).size());
         Condition filter = all(
                 member(call, isWindow(call) ? "filter_expr" : "filter").stream().toList(), select);
         List<JsonNode> arguments =
@@ -247,18 +262,47 @@ final class QueryGrowth {
                 name.matches("count(_star)?") || values.isEmpty() ? Growth.of(1) : values.getFirst(),
                 Growth.NULL);
         if (name.matches("count(_star|_?if)?|f?sum")) {
-            return first.summedOver(rows);
+            return first.summed(keys, areRowsFew(call, select));
         }
         if (name.equals("bool_or")) {
-            return valueOf(first.summedOver(rows).compared(">", Growth.of(0)));
+            return valueOf(first.summed(keys, false).compared(">", Growth.of(0)));
         }
         if (name.equals("max") && isTime(arguments.getFirst())) {
             return Growth.TOTAL;
         }
         if (TYPICAL_VALUE.matcher(name).matches()) {
-            return first.isSteady() ? Growth.STEADY : first;
+            return first.isSteady() ? Growth.STEADY : keys == 0 && !name.equals("min") ? first.ofAllRows() : first;
         }
         return STEADY_AGGREGATE.matcher(name).matches() ? Growth.functionOf(List.of(first)) : Growth.UNKNOWN;
+    }
+
+    /** Whether it aggregates groups or sites. Of any other column, each record may have a new value. */
+    private boolean areRowsFew(JsonNode call, Select select) {
+        return isWindow(call)
+                || ColumnLineage.tablesOf(select.node().path(isQuery(select.node()) ? "from_table" : "source"))
+                        .noneMatch(this::hasRowForEachRecord)
+                || (call.get("distinct").asBoolean()
+                        && Set.of("site", "region").containsAll(recordColumnsIn(call.get("children"))));
+    }
+
+    private boolean hasRowForEachRecord(JsonNode tree) {
+        boolean aggregates = (is(tree, "SELECT_NODE") || is(tree, "PIVOT"))
+                && lineage.selectOf(tree).groups().isPresent();
+        return Normalizer.isRecords(tree) || (!aggregates && tree.valueStream().anyMatch(this::hasRowForEachRecord));
+    }
+
+    /** The names of the records' columns that it is computed from. */
+    private Set<String> recordColumnsIn(JsonNode tree) {
+        var names = new HashSet<String>();
+        Set<ColumnLineage.Input> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (var left = new ArrayDeque<>(inputsIn(tree)); left.poll() instanceof ColumnLineage.Input input; ) {
+            if (Normalizer.isRecords(input.table())) {
+                names.add(lower(input.name()));
+            } else if (seen.add(input)) {
+                input.definitions().forEach(definition -> left.addAll(inputsIn(definition.value())));
+            }
+        }
+        return names;
     }
 
     /** Whether it moves with one of a record's times, as the difference of two does not. */
