@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,7 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
 /** From a rule in a file to a page. Its records would upset the checks before it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 abstract class AlertChecks {
     private static final String SQL =
             "SELECT domain AS \"the domain\", count(*) FROM requests WHERE status = 599 GROUP BY domain HAVING count(*) >= 20";
@@ -90,6 +94,40 @@ abstract class AlertChecks {
         assertThat(stage.run("query", "rm", "failing").exitCode()).isZero();
     }
 
+    /** The hubs get the late windows at their own pace, so a page may come from each. */
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void aRuleWithOuterSqlAndAWaitNotifiesOfWhatACutHasHidden(@TempDir Path folder) throws Exception {
+        String sql =
+                "SELECT domain, count(DISTINCT path) FROM requests WHERE status = 598 GROUP BY 1 HAVING count(*) >= 20";
+        stage.run("query", "add", "hidden", sql, "--window=5s", "--for=10s", "--json")
+                .json();
+        try (var alertmanager = new Alertmanager(folder, stage.alertmanagerAddress)) {
+            stage.cluster.link("s1").cut(true);
+            long over = saveLongAndShortIncident();
+            Wait.until(over);
+            stage.cluster.link("s1").cut(false);
+            for (NodeHttpClient hub : stage.cluster.clients().hubs()) {
+                Wait.until(
+                        "a later final",
+                        Stage.PATIENCE,
+                        () -> stage.answer(hub, over).get("final").asBoolean());
+            }
+
+            Wait.until(
+                    "a page and its end",
+                    Stage.PATIENCE,
+                    () -> alertmanager.notifications("hidden").size() > 1);
+            assertThat(alertmanager.notifications("hidden"))
+                    .allMatch(each -> each.at("/commonLabels/domain").asText().equals("long.example"))
+                    .extracting(each -> each.get("status").asText())
+                    .startsWith("firing", "resolved");
+        } finally {
+            stage.cluster.link("s1").cut(false);
+        }
+        assertThat(stage.run("query", "rm", "hidden").exitCode()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -134,6 +172,18 @@ abstract class AlertChecks {
             assertThat(listed.getFirst().endsAt() - System.currentTimeMillis())
                     .isGreaterThan(AlertOutbox.LEASE_MILLIS / 2);
         }
+    }
+
+    /** One domain fails for three windows to come, and another for one. Returns when that is over. */
+    private long saveLongAndShortIncident() throws IOException, InterruptedException {
+        long first = Wait.next(Stage.WINDOW_MILLIS);
+        long over = first + 3 * Stage.WINDOW_MILLIS;
+        var lines = new StringBuilder(Stage.line(first, "short.example", "/", 598));
+        for (long start = first; start < over; start += Stage.WINDOW_MILLIS) {
+            lines.append(Stage.line(start, "long.example", "/", 598));
+        }
+        // On a machine that stalls, the first window may be sealed before its records are saved.
+        return stage.save(lines.toString().repeat(50)).get("late").asInt() == 0 ? over : saveLongAndShortIncident();
     }
 
     private void checkThatItShows(Browser browser) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import skycube.app.alerts.HubAnswerFeed;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -27,15 +28,15 @@ import skycube.wire.QueryDefinition;
 final class AlertingHub {
     /** Is told all that goes into the alerts, and all that comes out. */
     interface Witness {
-        void onStart(boolean hasWholeDisk);
+        default void onStart(boolean hasWholeDisk) {}
 
         void onOffered(String rule, Answer answer);
 
         /** A rule reads the answer's rows. It skips revisions that later ones have overtaken. */
-        void onRead(String rule, Answer answer);
+        default void onRead(String rule, Answer answer) {}
 
         /** Comes after each step of a rule. */
-        void onAlerts(List<RuleAlerts> rules);
+        default void onAlerts(List<RuleAlerts> rules) {}
 
         void onDelivered(AlertmanagerNotice notice);
     }
@@ -45,6 +46,7 @@ final class AlertingHub {
     private final SimulatedHub machine;
     private final VirtualTimeScheduler timeline;
     private final SplittableRandom random;
+    private final Function<Hub, AnswerFeed> feed;
     private final Witness witness;
     private final BooleanSupplier isAlertmanagerUp;
     private Alerting alerting;
@@ -52,6 +54,16 @@ final class AlertingHub {
     private int disksLost;
 
     AlertingHub(World world, SimulatedHub machine, Witness witness, BooleanSupplier isAlertmanagerUp) {
+        this(world, machine, HubAnswerFeed::new, witness, isAlertmanagerUp);
+    }
+
+    AlertingHub(
+            World world,
+            SimulatedHub machine,
+            Function<Hub, AnswerFeed> feed,
+            Witness witness,
+            BooleanSupplier isAlertmanagerUp) {
+        this.feed = feed;
         this.machine = machine;
         this.witness = witness;
         this.isAlertmanagerUp = isAlertmanagerUp;
@@ -87,12 +99,7 @@ final class AlertingHub {
         disksLost = machine.disksLost();
         var workers = new Alerting.Workers(this::runSoon, this::runSoon, this::runSoon);
         alerting = new Alerting(
-                new WitnessedFeed(new HubAnswerFeed(hub)),
-                machine.disk(),
-                workers,
-                1,
-                64 << 20,
-                machine.machine()::now);
+                new WitnessedFeed(feed.apply(hub)), machine.disk(), workers, 1, 64 << 20, machine.machine()::now);
     }
 
     private void runSoon(Runnable task) {
@@ -120,7 +127,9 @@ final class AlertingHub {
                 rows,
                 answer.unlisted(),
                 answer.rollupColumns(),
-                answer.rollups());
+                answer.rollups(),
+                answer.missingBecause(),
+                answer.sitesWithoutRecords());
     }
 
     private record WitnessedRows(Rows real, Runnable onRead) implements Rows {

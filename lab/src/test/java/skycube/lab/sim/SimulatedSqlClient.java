@@ -1,12 +1,16 @@
 package skycube.lab.sim;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import skycube.app.alerts.HubAnswerFeed;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbPool;
 import skycube.hub.Hub;
+import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.LookupChangeResult;
@@ -29,7 +33,7 @@ import skycube.wire.QueryDefinition;
 
 /**
  * The real SQL above a simulated hub, with real DuckDB children. Whenever that would wait for the hub, this runs the simulation instead.
- * So no event may use it, and while a stream is open, whoever touches the simulation must hold its lock. It is of no use once the hub has restarted.
+ * So an event may only begin a stream, whose thread takes turns with the simulation. It is of no use once the hub has restarted.
  */
 final class SimulatedSqlClient implements HubThreadCaller {
     /** Its children end with the JVM. */
@@ -41,25 +45,31 @@ final class SimulatedSqlClient implements HubThreadCaller {
     private final World world;
     private final SimulatedHub machine;
     private final Hub hub;
+    private final SimulatedThreads threads;
     private final Lookups lookups = new Lookups(() -> ask((it, _) -> it.lookups()));
     private final StandingAnswerService standing;
 
     SimulatedSqlClient(World world, int number) {
 
         this.world = world;
+        threads = new SimulatedThreads(world.timeline());
         machine = world.hubs().get(number);
         hub = machine.serving().orElseThrow();
         standing = new StandingAnswerService(hub::schema, this, lookups, POOL, POOL, hub.derivedFinals(), 16 << 20);
+    }
+
+    AnswerFeed feed() {
+        return new HubAnswerFeed(hub, standing::follow);
     }
 
     boolean isServing() {
         return machine.serving().filter(it -> it == hub).isPresent();
     }
 
-    /** Gives the reader a stream's answers for the window with that start, on another thread. */
+    /** Gives the reader a stream's answers for the window with that start. */
     void followUntilFinal(String name, long start, Consumer<Answer> reader) {
         var follower = new AnswerFollower() {
-            private volatile boolean isOpen = true;
+            private boolean isOpen = true;
 
             @Override
             public void onAnswer(Answer answer) {
@@ -81,9 +91,21 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     RegistrationResult put(String name, String sql, long windowMillis, OptionalLong since) throws InterruptedException {
-        QueryRequest request = new QueryRequest(name, sql, windowMillis, windowMillis, 5_000, false, since, "test")
-                .withCut(standing.prepare(sql, ReaderScope.EVERYTHING).stored());
-        return await(0, (it, now) -> it.register(request, now));
+        return putAll(List.of(new QueryRequest(name, sql, windowMillis, windowMillis, 5_000, false, since, "test")))
+                .getFirst();
+    }
+
+    List<RegistrationResult> putAll(List<QueryRequest> uncut) throws InterruptedException {
+        var requests = new ArrayList<QueryRequest>();
+        for (QueryRequest request : uncut) {
+            requests.add(request.withCut(
+                    standing.prepare(request.sql(), ReaderScope.EVERYTHING).stored()));
+        }
+        return await(
+                0,
+                (it, now) -> HubThreadCaller.all(requests.stream()
+                        .map(request -> it.register(request, now))
+                        .toList()));
     }
 
     LookupChangeResult putLookup(String name, String csv) {
@@ -107,7 +129,7 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     @Override
-    public synchronized <T> T await(long expectedMillis, Call<CompletableFuture<T>> call) {
+    public <T> T await(long expectedMillis, Call<CompletableFuture<T>> call) {
         CompletableFuture<T> reply =
                 isServing() ? call.put(hub, machine.machine().now()) : new CompletableFuture<>();
         for (long waited = 0; !reply.isDone(); waited += STEP_MILLIS) {
@@ -128,7 +150,12 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     @Override
-    public synchronized void pause(long millis) {
-        world.timeline().runFor(millis);
+    public void pause(long millis) {
+        threads.pause(millis);
+    }
+
+    @Override
+    public void start(Runnable task) {
+        threads.start(task);
     }
 }

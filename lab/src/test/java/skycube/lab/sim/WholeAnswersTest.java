@@ -6,10 +6,9 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
@@ -66,19 +65,17 @@ class WholeAnswersTest {
         hubs.join("s1", "east", "west");
         hubs.run(60);
         hubs.separate("s3", "east", "west");
-        var answers = new LinkedBlockingQueue<Answer>();
+        var answers = new ArrayDeque<Answer>();
         String revision = east.read("q", at(40), null).revision();
         assertThatThrownBy(() -> east.read("q", at(40), revision)).isInstanceOf(UnansweredException.class);
 
         east.followUntilFinal("q", at(40), answers::add);
         east.pause(1_000);
-        assertThat(answers.poll(1, TimeUnit.MINUTES).isFinal()).isFalse();
-        synchronized (east) {
-            hubs.join("s3", "east", "west");
-            hubs.run(60);
-        }
+        assertThat(answers.remove().isFinal()).isFalse();
+        hubs.join("s3", "east", "west");
+        hubs.run(60);
 
-        Answer next = answers.poll(1, TimeUnit.MINUTES);
+        Answer next = answers.poll();
         assertThat(next).as("the stream's next answer").isNotNull().matches(Answer::isFinal);
     }
 
