@@ -16,6 +16,8 @@ enum OuterSqlModel {
     UNITED("""
             SELECT 'others' AS what, count(*) AS n FROM requests WHERE site <> 's0'
             UNION ALL SELECT 'domains', count(DISTINCT domain) FROM requests"""),
+    /** Its first part takes the HAVING, and its second has all groups. */
+    PRUNED("SELECT domain, count(*) AS n, count(DISTINCT path) FROM requests GROUP BY 1 HAVING n > 3"),
     LOOKED_UP("""
             SELECT kind, count(*) AS n, (SELECT count(*) FROM requests) AS total
             FROM requests JOIN kinds USING (status) GROUP BY 1 HAVING n > 3""");
@@ -56,6 +58,21 @@ enum OuterSqlModel {
                                 .distinct()
                                 .count()));
             }
+            case PRUNED ->
+                hits.stream()
+                        .collect(Collectors.groupingBy(LoggedRequest::domain))
+                        .forEach((domain, own) -> {
+                            if (own.size() > 3) {
+                                rows.put(
+                                        domain,
+                                        List.of(
+                                                (long) own.size(),
+                                                own.stream()
+                                                        .map(LoggedRequest::path)
+                                                        .distinct()
+                                                        .count()));
+                            }
+                        });
             case LOOKED_UP ->
                 Map.of(200, "fine ", 404, "unknown ").forEach((status, kind) -> {
                     long own = count(hits, hit -> hit.status() == status);

@@ -12,13 +12,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.outer.UnansweredException;
 import skycube.wire.Fleet;
 
 /**
- * Adds, reads and asks queries with several parts and a lookup that is replaced, amid the faults and operators of a seed.
+ * Adds, reads, follows and asks queries with several parts and a lookup that is replaced, amid the faults and operators of a seed.
  * {@code -Dfirst=A -Dlast=B} runs other seeds.
  */
 class OuterSqlUnderFaultsTest {
@@ -28,8 +29,11 @@ class OuterSqlUnderFaultsTest {
 
     private record Query(String name, long first, OuterSqlJudge judge) {}
 
+    private record Stream(SimulatedSqlClient client, String query, long start, AnswerFollower follower) {}
+
     private final SimulatedSqlClient[] clients = new SimulatedSqlClient[2];
     private final List<Query> queries = new ArrayList<>();
+    private final List<Stream> streams = new ArrayList<>();
     private Simulation simulation;
     private SplittableRandom random;
     private int lookupVersion;
@@ -73,6 +77,9 @@ class OuterSqlUnderFaultsTest {
         for (Query query : queries) {
             awaitFinals(query, simulation.horizon());
         }
+        for (Stream stream : streams) {
+            checkThatItSkipsNoFinal(stream);
+        }
     }
 
     private void addAndAsk(SimulatedSqlClient client) throws InterruptedException {
@@ -88,9 +95,35 @@ class OuterSqlUnderFaultsTest {
         if (client.put(query.name(), model.sql(), WINDOW_MILLIS, OptionalLong.of(first))
                 instanceof RegistrationResult.Registered) {
             queries.add(query);
+            follow(client, query, new OuterSqlJudge(model, simulation.histories(), lookupVersion));
         }
         new OuterSqlJudge(model, simulation.histories(), lookupVersion)
                 .checkTruth(client.askOnce(model.sql(), new Span(first, first + WINDOW_MILLIS)));
+    }
+
+    private void follow(SimulatedSqlClient client, Query query, OuterSqlJudge judge) {
+        long start = startAt(now()) + WINDOW_MILLIS;
+        streams.add(new Stream(
+                client,
+                query.name(),
+                start,
+                client.followUntilFinal(query.name(), start, answer -> judge.check(answer, 0, 0))));
+    }
+
+    private static void checkThatItSkipsNoFinal(Stream stream) throws InterruptedException {
+        try {
+            if (stream.follower().isOpen()
+                    && stream.client()
+                            .read(stream.query(), stream.start(), null)
+                            .isFinal()) {
+                stream.client().pause(15_000);
+                assertThat(stream.follower().isOpen())
+                        .as("%s still waits for a final", stream)
+                        .isFalse();
+            }
+        } catch (UnansweredException _) {
+            // There is no final for it to skip.
+        }
     }
 
     /** A final may be lost with a hub's disk, and so may a query. Other tests say when. */

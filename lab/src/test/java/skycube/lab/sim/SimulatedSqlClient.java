@@ -66,8 +66,9 @@ final class SimulatedSqlClient implements HubThreadCaller {
         return machine.serving().filter(it -> it == hub).isPresent();
     }
 
-    /** Gives the reader a stream's answers for the window with that start. */
-    void followUntilFinal(String name, long start, Consumer<Answer> reader) {
+    /** Gives the reader a stream's answers for the window with that start. The follower is open until the final, or until the hub ends the stream. */
+    AnswerFollower followUntilFinal(String name, long start, Consumer<Answer> reader) {
+        int life = machine.machine().life();
         var follower = new AnswerFollower() {
             private boolean isOpen = true;
 
@@ -80,14 +81,24 @@ final class SimulatedSqlClient implements HubThreadCaller {
             }
 
             @Override
-            public void onEnd() {}
+            public void onEnd() {
+                isOpen = false;
+            }
+
+            @Override
+            public void onDisconnect() {
+                onEnd();
+            }
 
             @Override
             public boolean isOpen() {
-                return isOpen;
+                return isOpen && machine.machine().life() == life;
             }
         };
-        var _ = ask((it, now) -> standing.follow(it, name, OptionalLong.of(start), null, follower, now));
+        if (!ask((it, now) -> standing.follow(it, name, OptionalLong.of(start), null, follower, now))) {
+            follower.onEnd();
+        }
+        return follower;
     }
 
     RegistrationResult put(String name, String sql, long windowMillis, OptionalLong since) throws InterruptedException {
