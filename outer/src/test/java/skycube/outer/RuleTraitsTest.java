@@ -3,12 +3,14 @@ package skycube.outer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
+import skycube.testing.KnownBug;
 
 /** What alerts need to know of a rule is the same however it is spelled, and wherever it runs. */
 class RuleTraitsTest {
@@ -116,6 +118,13 @@ class RuleTraitsTest {
             })
     void theseRulesLeaveOutWhatTellsTheirRowsApart(String sql) throws Exception {
         assertThat(Oracle.standingCut(sql).membership().hidesGroup()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "a function of unknown growth counts as an upper limit", failsWith = "to be false")
+    void aLowerLimitOnAnyRisingFunctionIsJudgedAtOnce() throws Exception {
+        assertThat(hasUpperLimit("SELECT domain FROM requests GROUP BY 1 HAVING atan(count(*)) > 1"))
+                .isFalse();
     }
 
     private static boolean hasUpperLimit(String sql) throws InterruptedException {
