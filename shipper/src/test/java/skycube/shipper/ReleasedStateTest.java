@@ -26,6 +26,7 @@ class ReleasedStateTest extends ShippingFixture {
                         .replace("/tmp/logs-v6/logs/access.log", log.toString()));
         Files.copy(SAMPLE.resolve("rotated.txt"), rotated(1));
         Files.createFile(log);
+        formerNodes = nodes;
         format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
 
         assertThat(ship()).isEmpty();
