@@ -26,6 +26,9 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
 
     static final int NO_EPOCH = -1;
 
+    /** A broker takes 4,096 characters of metadata by default. Longer headers are left out, and so searched for at the next start. */
+    private static final int MAX_HEADER_CHARS = 3_900;
+
     private static final Pattern METADATA =
             Pattern.compile("skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?:\t(.+))?)?", Pattern.DOTALL);
 
@@ -57,7 +60,10 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
         var metadata = new StringBuilder("skycube " + batchEnd + " " + site);
         if (isFromMember()) {
             metadata.append('\t').append(topicId).append('\t').append(epoch);
-            headers.forEach(header -> metadata.append('\t').append(header));
+            String all = String.join("\t", headers);
+            if (!all.isEmpty() && all.length() <= MAX_HEADER_CHARS) {
+                metadata.append('\t').append(all);
+            }
         }
         return new OffsetAndMetadata(done, metadata.toString());
     }

@@ -57,4 +57,14 @@ class ProgressTest {
         assertThat(progress.position().leaderEpoch()).hasValue(3);
         assertThat(Progress.of(stored, "new")).isEqualTo(Progress.at(0, Progress.UNREAD));
     }
+
+    @Test
+    void headersThatABrokerWouldRefuseAreLeftOut() {
+        Progress progress = Progress.at(7, "fra");
+
+        OffsetAndMetadata stored = progress.withHeaders(List.of("#Fields: " + "name ".repeat(1_000)))
+                .toOffset("id");
+
+        assertThat(Progress.of(stored, "id")).isEqualTo(progress);
+    }
 }
