@@ -23,4 +23,4 @@ Three runs of each version in turn, each with a new seed, on ten cores of its ow
 | the site's CPU seconds for a million records | 15.6; 16.5; 17.2 | 14.9; 16.6 |
 
 So the 15 s are still missed now and then (seed 2068262452), at the end of the first window that is flooded throughout.
-The third run of 9b58b6e7 (seed 1495182655) never began: a minute after its queries were added, one hub did not yet answer for the first.
+The third run of 9b58b6e7 (seed 1495182655) never began: a minute after its queries were added, [one hub did not yet answer for the first](first-queries-hang-hub.md).

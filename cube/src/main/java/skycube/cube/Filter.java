@@ -9,12 +9,21 @@ import java.util.stream.Stream;
  * {@link Column#NULL}.
  */
 public sealed interface Filter {
-    Filter ALL = new And(List.of());
-    Filter NONE = new Or(List.of());
+    static Filter all() {
+        return And.EMPTY;
+    }
 
-    record And(List<Filter> terms) implements Filter {}
+    static Filter none() {
+        return Or.EMPTY;
+    }
 
-    record Or(List<Filter> terms) implements Filter {}
+    record And(List<Filter> terms) implements Filter {
+        private static final And EMPTY = new And(List.of());
+    }
+
+    record Or(List<Filter> terms) implements Filter {
+        private static final Or EMPTY = new Or(List.of());
+    }
 
     record Not(Filter term) implements Filter {}
 
@@ -32,7 +41,7 @@ public sealed interface Filter {
 
     static Filter isNotNull(Column column) {
         if (!column.canBeNull()) {
-            return ALL;
+            return all();
         }
         return column.type() == Column.Type.TEXT ? new Like(column, "%") : new Between(column, 0, column.greatest());
     }

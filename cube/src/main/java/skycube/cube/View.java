@@ -22,7 +22,7 @@ public record View(
         @Nullable RecordListingSpec listing) {
     /** A total over the group's records that pass the filter. Only a count has no column, and the others pass over nulls. */
     public record Measure(Fold fold, @Nullable Column column, Filter filter) {
-        public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
+        public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.all());
 
         String canonical() {
             return fold + "(" + (column == null ? "*" : column.canonical()) + ")" + where(filter);
@@ -139,6 +139,6 @@ public record View(
     }
 
     private static String where(Filter filter) {
-        return filter.equals(Filter.ALL) ? "" : " WHERE " + filter.canonical();
+        return filter.equals(Filter.all()) ? "" : " WHERE " + filter.canonical();
     }
 }

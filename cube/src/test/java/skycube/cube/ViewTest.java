@@ -36,12 +36,12 @@ class ViewTest {
                         new Filter.Before(level, "a", true),
                         new Filter.Like(level, "a%"))
                 .map(filter -> new View(filter, List.of(), count, List.of()));
-        var sum = new Measure(Fold.SUM, level, Filter.ALL);
+        var sum = new Measure(Fold.SUM, level, Filter.all());
         return Stream.concat(
                 filtered,
                 Stream.of(
-                        new View(Filter.ALL, List.of(level), count, List.of()),
-                        new View(Filter.ALL, List.of(), List.of(Measure.RECORDS, sum), List.of()),
-                        new View(Filter.ALL, List.of(), count, List.of(new Distribution(level, Filter.ALL)))));
+                        new View(Filter.all(), List.of(level), count, List.of()),
+                        new View(Filter.all(), List.of(), List.of(Measure.RECORDS, sum), List.of()),
+                        new View(Filter.all(), List.of(), count, List.of(new Distribution(level, Filter.all())))));
     }
 }

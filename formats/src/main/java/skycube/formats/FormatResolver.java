@@ -26,7 +26,7 @@ public final class FormatResolver {
      */
     public static LineFormat of(String name, Optional<String> logFormat, Map<String, String> extras) {
         if (name.equalsIgnoreCase("json")) {
-            return logFormat.isEmpty() && extras.isEmpty() ? LineFormat.JSON : of("nginx", logFormat, extras);
+            return logFormat.isEmpty() && extras.isEmpty() ? LineFormat.json() : of("nginx", logFormat, extras);
         }
         FormatFile file = read(name);
         logFormat.ifPresent(text -> file.set("layout", "nginx " + text));

@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
  * anything.
  */
 final class JsonFormat implements LineFormat {
+    static final JsonFormat INSTANCE = new JsonFormat();
+
     @Override
     public ParsedLine parseText(byte[] text) {
         String line = new String(text, ISO_8859_1).stripLeading();

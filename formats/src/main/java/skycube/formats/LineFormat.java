@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 
 /** Turns a line of a log into a record, the line of JSON that a site takes. */
 public interface LineFormat {
-    LineFormat JSON = new JsonFormat();
+    static LineFormat json() {
+        return JsonFormat.INSTANCE;
+    }
 
     Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\\d{10}|\"[^\".]*\")\\s*");
 

@@ -70,7 +70,8 @@ final class NginxLineParser implements LineLayout {
         if (match(line).orElse(null) instanceof Values values) {
             return mapping.apply(values);
         }
-        return !writesJson && LineFormat.JSON.parseText(line.getBytes(ISO_8859_1)) instanceof ParsedLine.Request record
+        return !writesJson
+                        && LineFormat.json().parseText(line.getBytes(ISO_8859_1)) instanceof ParsedLine.Request record
                 ? record
                 : new ParsedLine.Misfit(whyNot(line), !fitsWithAnyText(line));
     }

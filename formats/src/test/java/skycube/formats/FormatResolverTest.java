@@ -129,8 +129,8 @@ class FormatResolverTest {
     {"date":1799082005.0}
     """)
     void aRecordsTimeIsTheMemberThatASiteTakes(String line) {
-        assertThat(LineFormat.JSON.millisOfLine(line.getBytes(UTF_8))).hasValue(1_799_082_005_000L);
-        assertThat(LineFormat.JSON.isWholeRecord(line.getBytes(UTF_8))).isTrue();
+        assertThat(LineFormat.json().millisOfLine(line.getBytes(UTF_8))).hasValue(1_799_082_005_000L);
+        assertThat(LineFormat.json().isWholeRecord(line.getBytes(UTF_8))).isTrue();
     }
 
     private static LineFormat format(String name) {

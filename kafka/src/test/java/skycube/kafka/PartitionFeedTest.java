@@ -33,7 +33,7 @@ class PartitionFeedTest {
     private final List<ConsumerRecord<byte[], byte[]>> earlierRecords = new ArrayList<>();
     private RetryingSender.Reply reply = RECEIPT;
     private boolean rejectsAll;
-    private LineFormat format = LineFormat.JSON;
+    private LineFormat format = LineFormat.json();
 
     @Test
     void aBatchIsSentOnlyOnceItsEndIsCommitted() throws InterruptedException {

@@ -2,12 +2,16 @@ package skycube.lab;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +120,27 @@ class LayeringTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage("skycube.hub..", "skycube.site..", "skycube.app.hub..", "skycube.app.site..")
                 .check(ALL);
+    }
+
+    /** Two threads that first use such a type and its subtype at once wait for each other for good (JLS 12.4.2). */
+    @Test
+    void noTypeNeedsASubtypeToBeInitialisedThatNeedsIt() {
+        var cycles = ALL.stream()
+                .filter(LayeringTest::isInitialisedBeforeItsSubtypes)
+                .flatMap(type -> type.getStaticInitializer().stream())
+                .flatMap(initialiser -> initialiser.getAccessesFromSelf().stream())
+                .filter(access -> !access.getTargetOwner().isAnonymousClass()
+                        && access.getOriginOwner().getAllSubclasses().contains(access.getTargetOwner()))
+                .map(JavaAccess::getDescription);
+
+        assertThat(cycles).isEmpty();
+    }
+
+    private static boolean isInitialisedBeforeItsSubtypes(JavaClass type) {
+        return !type.isInterface()
+                || type.getMethods().stream()
+                        .anyMatch(method -> Collections.disjoint(
+                                method.getModifiers(), List.of(JavaModifier.ABSTRACT, JavaModifier.STATIC)));
     }
 
     private static void logicNeverUses(String members) {

@@ -75,7 +75,7 @@ public final class DryRun {
         lines++;
         switch (format.parse(line)) {
             case ParsedLine.Request(byte[] json)
-            when LineFormat.JSON.isWholeRecord(json) -> {
+            when LineFormat.json().isWholeRecord(json) -> {
                 records++;
                 out.write(json);
                 out.write('\n');

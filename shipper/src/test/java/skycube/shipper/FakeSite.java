@@ -126,7 +126,7 @@ final class FakeSite implements RetryingSender.Destination {
             } else if (!line.isBlank()) {
                 saved.add(line);
                 uncounted += untilMillis < Long.MAX_VALUE
-                                && LineFormat.JSON
+                                && LineFormat.json()
                                                 .millisOfLine(line.getBytes(UTF_8))
                                                 .orElseThrow()
                                         >= untilMillis

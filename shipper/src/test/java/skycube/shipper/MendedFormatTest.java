@@ -38,7 +38,7 @@ class MendedFormatTest extends ShippingFixture {
     void theNewStateBeginsWithAWrongFormat() throws Exception {
         format = RIGHT;
         ship();
-        format = LineFormat.JSON;
+        format = LineFormat.json();
 
         assertANewStateIsRefused();
     }

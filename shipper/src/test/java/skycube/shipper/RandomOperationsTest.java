@@ -159,7 +159,7 @@ class RandomOperationsTest {
 
     private Shipper start(Path stateFolder) throws IOException {
         LineFormat format =
-                random.nextBoolean() ? LineFormat.JSON : FormatResolver.of("nginx", Optional.empty(), Map.of());
+                random.nextBoolean() ? LineFormat.json() : FormatResolver.of("nginx", Optional.empty(), Map.of());
         if (mayHaveWrongFormat && random.nextBoolean()) {
             format = FormatResolver.nginx("{$remote_addr [$time_local] $host", Map.of());
         }

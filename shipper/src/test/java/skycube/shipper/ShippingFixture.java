@@ -42,7 +42,7 @@ abstract class ShippingFixture {
     List<Path> arguments;
     List<RetryingSender.Destination> nodes = List.of(site);
     String cluster = "cluster";
-    LineFormat format = LineFormat.JSON;
+    LineFormat format = LineFormat.json();
     Limits limits = NO_READ_AHEAD;
     List<URI> addresses = List.of(URI.create("http://fra"));
     /** The nodes at other addresses than the present ones. */

@@ -55,7 +55,7 @@ record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, T
         Column column = numberOrTime(call, call.arguments());
         int slot = slots.of(new View.Measure(fold, column, forValuesOf(column, filter)));
         return TypedNumber.integer(new AggregateTerm.Extreme(
-                slot, fold, column.canBeNull() || !filter.equals(Filter.ALL), column instanceof Column.Time));
+                slot, fold, column.canBeNull() || !filter.equals(Filter.all()), column instanceof Column.Time));
     }
 
     private TypedNumber percentile(SyntaxNode.Call call, Filter filter) {

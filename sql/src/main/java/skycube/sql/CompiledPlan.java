@@ -111,7 +111,7 @@ record CompiledPlan(
 
     @Override
     public boolean hasHaving() {
-        return !having.equals(HavingCondition.TRUE);
+        return !having.equals(HavingCondition.Junction.TRUE);
     }
 
     @Override
@@ -164,7 +164,7 @@ record CompiledPlan(
                 keys,
                 percentiles,
                 List.copyOf(outputs.values()),
-                HavingCondition.TRUE,
+                HavingCondition.Junction.TRUE,
                 List.of(mostRecords),
                 OptionalInt.of(limit));
     }

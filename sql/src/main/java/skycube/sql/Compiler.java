@@ -71,8 +71,9 @@ final class Compiler {
         List<Column> groupBy = groupBy();
         var binder = new GroupBinder(names, groupBy, filters, slots);
         List<OutputColumn> outputs = outputs(_ -> binder.nextItem());
-        HavingCondition having =
-                select.having() instanceof SyntaxNode syntax ? binder.condition(syntax, false) : HavingCondition.TRUE;
+        HavingCondition having = select.having() instanceof SyntaxNode syntax
+                ? binder.condition(syntax, false)
+                : HavingCondition.Junction.TRUE;
         List<UncertainGroupOrder.Sort> orderBy =
                 atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), SyntaxNode.Sort::value).stream()
                         .map(sort -> sort(sort, outputs, binder))
@@ -103,7 +104,7 @@ final class Compiler {
                 List.of(View.Measure.RECORDS),
                 List.of(),
                 listing);
-        ConditionLimits.check(view, HavingCondition.TRUE);
+        ConditionLimits.check(view, HavingCondition.Junction.TRUE);
         return new CompiledPlan(
                 sql,
                 view,
@@ -111,7 +112,7 @@ final class Compiler {
                 groupBy,
                 List.of(),
                 outputs,
-                HavingCondition.TRUE,
+                HavingCondition.Junction.TRUE,
                 LogLineQueryBinder.orderByKeys(listing),
                 limit());
     }
@@ -119,7 +120,7 @@ final class Compiler {
     /** A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come. */
     private Filter coverage(@Nullable SyntaxNode where) {
         Filter normal = filters.inNormalForm(where);
-        return normal.equals(Filter.NONE) ? filters.asWritten(where) : normal;
+        return normal.equals(Filter.none()) ? filters.asWritten(where) : normal;
     }
 
     /** Leaves out each term that is decided by where a record was saved. */

@@ -16,7 +16,7 @@ record FilterBinder(Function<SyntaxNode.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
 
     Filter bind(@Nullable SyntaxNode syntax) {
-        return syntax == null ? Filter.ALL : bind(syntax, false);
+        return syntax == null ? Filter.all() : bind(syntax, false);
     }
 
     /** A null passes neither a comparison nor its negation. So under an odd number of NOTs, it is taken to pass. */
@@ -36,7 +36,7 @@ record FilterBinder(Function<SyntaxNode.Word, Column> columns) {
 
     private static Filter withNulls(Filter test, boolean passing) {
         Filter hasValue = Filter.isNotNull(test.columns().findFirst().orElseThrow());
-        if (hasValue.equals(Filter.ALL)) {
+        if (hasValue.equals(Filter.all())) {
             return test;
         }
         return passing

@@ -45,7 +45,7 @@ final class FilterNormalizer {
         for (Filter merged : mergeLists(all, mergeRanges(all, flat))) {
             terms(all, merged).forEach(term -> sorted.put(term.canonical(), term));
         }
-        Filter decisive = all ? Filter.NONE : Filter.ALL;
+        Filter decisive = all ? Filter.none() : Filter.all();
         if (sorted.containsValue(decisive)) {
             return decisive;
         }

@@ -8,8 +8,6 @@ import skycube.cube.aggregate.TextMatcher;
 
 /** HAVING. NOT has been pushed into the comparisons, so there is no need to tell false from null. */
 sealed interface HavingCondition {
-    HavingCondition TRUE = new Junction(true, List.of());
-
     ThreeValuedTruth holds(GroupEvaluationCursor group);
 
     String canonical();
@@ -24,6 +22,8 @@ sealed interface HavingCondition {
 
     /** @param all AND rather than OR */
     record Junction(boolean all, List<HavingCondition> terms) implements HavingCondition {
+        static final HavingCondition TRUE = new Junction(true, List.of());
+
         @Override
         public ThreeValuedTruth holds(GroupEvaluationCursor group) {
             ThreeValuedTruth truth = ThreeValuedTruth.of(all);

@@ -29,7 +29,7 @@ final class NormalizedFilterCache {
 
     /** @throws SqlException if the query is over the limit */
     Filter inNormalForm(@Nullable SyntaxNode clause) {
-        return clause == null ? Filter.ALL : normal.computeIfAbsent(clause, this::normalise);
+        return clause == null ? Filter.all() : normal.computeIfAbsent(clause, this::normalise);
     }
 
     private Filter normalise(SyntaxNode clause) {

@@ -69,7 +69,7 @@ record Ranges(Column column, List<Between> ranges) {
                     .toList());
         }
         Between only = ranges.getFirst();
-        return only.low() == leastOf(column) && only.high() == column.greatest() ? Filter.ALL : only;
+        return only.low() == leastOf(column) && only.high() == column.greatest() ? Filter.all() : only;
     }
 
     private static long leastOf(Column column) {

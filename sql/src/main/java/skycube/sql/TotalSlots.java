@@ -81,7 +81,7 @@ final class TotalSlots {
     }
 
     private List<Measure> allMeasures() {
-        return view(Filter.ALL, List.of()).measures();
+        return view(Filter.all(), List.of()).measures();
     }
 
     private static <T> int indexIn(List<T> list, T element) {

@@ -51,7 +51,7 @@ record ReportWarmUpPlan(List<ViewDemand> demands, int records) {
     private static Kind kindOf(ViewDemand demand) {
         View view = demand.view();
         return new Kind(
-                view.keys(), !view.distributions().isEmpty(), !view.filter().equals(Filter.ALL), demand.whole());
+                view.keys(), !view.distributions().isEmpty(), !view.filter().equals(Filter.all()), demand.whole());
     }
 
     /** Each histogram has the group's key again. */

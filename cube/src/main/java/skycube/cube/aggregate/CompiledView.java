@@ -92,6 +92,6 @@ final class CompiledView {
             @Nullable Column column, Filter filter, BatchColumnCache columns, FilterCompiler conditions) {
         return new Input(
                 column == null ? null : columns.integer(column),
-                filter.equals(Filter.ALL) ? null : conditions.of(filter));
+                filter.equals(Filter.all()) ? null : conditions.of(filter));
     }
 }

@@ -31,7 +31,7 @@ final class FilterRouter {
                     .computeIfAbsent(filters.get(number), _ -> new IntArrayList())
                     .add(number);
         }
-        numbersByFilter.remove(Filter.NONE);
+        numbersByFilter.remove(Filter.none());
         numbersByFilter.forEach((filter, sharing) -> {
             var terms = new ArrayList<>(terms(filter).toList());
             SelectionVector indexed = indexOneOf(terms, columns);

@@ -27,7 +27,7 @@ record NullTestCount(int nulls, boolean countsNulls, Filter otherTests) {
             Filter test = term instanceof Filter.Not not ? not.term() : term;
             if (test instanceof Filter.Between(Column column, long low, long high)) {
                 boolean isNull = low == Column.NULL && high == Column.NULL;
-                int nulls = source.measures().indexOf(new Measure(Fold.NULLS, column, Filter.ALL));
+                int nulls = source.measures().indexOf(new Measure(Fold.NULLS, column, Filter.all()));
                 if (nulls >= 0 && (isNull || test.equals(Filter.isNotNull(column)))) {
                     var others = new ArrayList<>(terms);
                     others.remove(term);

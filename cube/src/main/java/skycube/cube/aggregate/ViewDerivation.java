@@ -212,6 +212,6 @@ public final class ViewDerivation {
     }
 
     private static Measure unfiltered(Measure measure) {
-        return new Measure(measure.fold(), measure.column(), Filter.ALL);
+        return new Measure(measure.fold(), measure.column(), Filter.all());
     }
 }

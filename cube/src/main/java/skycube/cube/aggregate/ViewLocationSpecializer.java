@@ -42,7 +42,7 @@ public final class ViewLocationSpecializer {
     /**
      * The view with those keys, and with simpler filters.
      *
-     * @param verdicts turns each single test into {@link Filter#ALL} or {@link Filter#NONE}, or leaves it as it is
+     * @param verdicts turns each single test into {@link Filter#all()} or {@link Filter#none()}, or leaves it as it is
      */
     static View settle(View view, List<Column> keys, UnaryOperator<Filter> verdicts) {
         return new View(
@@ -60,8 +60,8 @@ public final class ViewLocationSpecializer {
 
     private static Filter bind(Filter filter, UnaryOperator<Filter> verdicts) {
         return switch (filter) {
-            case And(var terms) -> join(terms, verdicts, Filter.ALL, Filter.NONE, And::new);
-            case Or(var terms) -> join(terms, verdicts, Filter.NONE, Filter.ALL, Or::new);
+            case And(var terms) -> join(terms, verdicts, Filter.all(), Filter.none(), And::new);
+            case Or(var terms) -> join(terms, verdicts, Filter.none(), Filter.all(), Or::new);
             case Not(var term) -> negate(bind(term, verdicts));
             case Between _, In _, Before _, Like _ -> verdicts.apply(filter);
         };
@@ -72,11 +72,11 @@ public final class ViewLocationSpecializer {
             return Optional.empty();
         }
         byte[] text = location.of(place).getBytes(UTF_8);
-        return Optional.of(test.passes(text, 0, text.length) ? Filter.ALL : Filter.NONE);
+        return Optional.of(test.passes(text, 0, text.length) ? Filter.all() : Filter.none());
     }
 
     private static Filter negate(Filter term) {
-        return term.equals(Filter.ALL) ? Filter.NONE : term.equals(Filter.NONE) ? Filter.ALL : new Not(term);
+        return term.equals(Filter.all()) ? Filter.none() : term.equals(Filter.none()) ? Filter.all() : new Not(term);
     }
 
     private static Filter join(

@@ -38,7 +38,7 @@ public final class ViewTimeSpecializer {
                 && view.keys().stream()
                         .filter(ViewTimeSpecializer::isBookedTime)
                         .allMatch(key -> isOneStep(key, span));
-        return isSettled || timeless.filter().equals(Filter.NONE)
+        return isSettled || timeless.filter().equals(Filter.none())
                 ? Optional.of(new ViewTimeSpecializer(view, span, timeless))
                 : Optional.empty();
     }
@@ -51,7 +51,7 @@ public final class ViewTimeSpecializer {
     /** The view without time, for a span that passes all its tests of the time. */
     public static View withinAllLimits(View view) {
         return ViewLocationSpecializer.settle(
-                view, otherKeys(view), test -> test.tests(Column.Time.BOOKED) ? Filter.ALL : test);
+                view, otherKeys(view), test -> test.tests(Column.Time.BOOKED) ? Filter.all() : test);
     }
 
     /** It has the view's measures and distributions, in their order. */
@@ -110,9 +110,9 @@ public final class ViewTimeSpecializer {
             return test;
         }
         if (high < span.start() || low >= span.end()) {
-            return Filter.NONE;
+            return Filter.none();
         }
-        return low <= span.start() && high >= span.end() - 1 ? Filter.ALL : test;
+        return low <= span.start() && high >= span.end() - 1 ? Filter.all() : test;
     }
 
     private static boolean isOneStep(Column key, Span span) {

@@ -21,10 +21,10 @@ import skycube.cube.View.Measure;
 final class ViewDerivationTest {
     private static final Column BYTES = Schema.CDN.column("bytes").orElseThrow();
     private static final Column STATUS = Schema.CDN.column("status").orElseThrow();
-    private static final Measure SUM = new Measure(Fold.SUM, BYTES, Filter.ALL);
-    private static final Measure MIN = new Measure(Fold.MIN, BYTES, Filter.ALL);
+    private static final Measure SUM = new Measure(Fold.SUM, BYTES, Filter.all());
+    private static final Measure MIN = new Measure(Fold.MIN, BYTES, Filter.all());
     private static final View SOURCE =
-            new View(Filter.ALL, List.of(STATUS), List.of(Measure.RECORDS, SUM, MIN), List.of());
+            new View(Filter.all(), List.of(STATUS), List.of(Measure.RECORDS, SUM, MIN), List.of());
 
     /** The cells of status 200 are large, those of 404 grow large by merging, and those of 500 by being derived. */
     @Test
@@ -46,7 +46,7 @@ final class ViewDerivationTest {
             merger.add(EncodedTotals.of(totals, List.of()));
         }
         var sumOfErrors = new Measure(Fold.SUM, BYTES, new Filter.Between(STATUS, 500, 599));
-        var wanted = new View(Filter.ALL, List.of(), List.of(Measure.RECORDS, SUM, sumOfErrors, MIN), List.of());
+        var wanted = new View(Filter.all(), List.of(), List.of(Measure.RECORDS, SUM, sumOfErrors, MIN), List.of());
 
         PartialTotals derived = PartialTotals.empty(wanted.shape());
         EncodedTotals.addTotals(
@@ -99,7 +99,7 @@ final class ViewDerivationTest {
     private static View counting(Filter... filters) {
         Stream<Measure> counts = Stream.of(filters).map(filter -> new Measure(Fold.COUNT, null, filter));
         return new View(
-                Filter.ALL,
+                Filter.all(),
                 List.of(),
                 Stream.concat(Stream.of(Measure.RECORDS), counts).toList(),
                 List.of());

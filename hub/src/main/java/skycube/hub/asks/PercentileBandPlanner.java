@@ -96,7 +96,7 @@ public final class PercentileBandPlanner {
     private static boolean hasBands(Plan plan) {
         return !plan.percentiles().isEmpty()
                 && plan.listsAll()
-                && !(plan.view().keys().isEmpty() && plan.view().filter().equals(Filter.ALL));
+                && !(plan.view().keys().isEmpty() && plan.view().filter().equals(Filter.all()));
     }
 
     /** In a window with many groups it takes the first, which are those that the sites keep. */

@@ -63,7 +63,7 @@ public final class ReceiptLineOutcomes {
     }
 
     private Fate byTimeInService(byte[] record) {
-        return LineFormat.JSON
+        return LineFormat.json()
                 .millisOfLine(record)
                 .flatMap(receipt::counts)
                 .map(counts -> counts

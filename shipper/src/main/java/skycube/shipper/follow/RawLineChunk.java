@@ -39,7 +39,7 @@ public record RawLineChunk(String log, byte[] lines, Origin origin, List<Long> m
 
     /** The format of these lines, given that of the logs. */
     public LineFormat formatOr(LineFormat ofLogs) {
-        return origin == Origin.CONVERTED ? LineFormat.JSON : ofLogs;
+        return origin == Origin.CONVERTED ? LineFormat.json() : ofLogs;
     }
 
     public void write(ByteWriter out) {

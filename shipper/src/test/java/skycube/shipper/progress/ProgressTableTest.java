@@ -45,7 +45,7 @@ class ProgressTableTest {
         byte[] line = "not a record\n".getBytes(UTF_8);
 
         for (int i = 0; i < 1_000_000; i++) {
-            progress.add(progress.end(), line, LineFormat.JSON);
+            progress.add(progress.end(), line, LineFormat.json());
         }
 
         assertThat(progress.linesBefore(Long.MAX_VALUE)).hasSize(FileProgress.MAX_HEADER_LINES + 13);

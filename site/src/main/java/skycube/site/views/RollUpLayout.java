@@ -82,10 +82,10 @@ record RollUpLayout(Schema first, Schema schema, SiteLocation place, int width, 
                 .limit(width)
                 .filter(Field::isMeasure)
                 .forEach(field -> Stream.of(Fold.SUM, Fold.MIN, Fold.MAX)
-                        .forEach(fold -> measures.add(new Measure(fold, field, Filter.ALL))));
+                        .forEach(fold -> measures.add(new Measure(fold, field, Filter.all()))));
         List<Column> keys = dimensions.stream().map(this::keyFor).toList();
         return SiteSpecializedView.of(
-                new View(Filter.ALL, keys, List.copyOf(measures), List.of()).withNullCounts(), place);
+                new View(Filter.all(), keys, List.copyOf(measures), List.of()).withNullCounts(), place);
     }
 
     /** The view, and the rows that name its dimensions and its width. */

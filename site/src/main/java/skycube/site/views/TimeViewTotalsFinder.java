@@ -45,7 +45,7 @@ final class TimeViewTotalsFinder implements SpanReadPlan.Shelf {
         View plain = ViewTimeSpecializer.of(view, span)
                 .map(ViewTimeSpecializer::timeless)
                 .orElseGet(() -> ViewTimeSpecializer.withoutSettledLimits(view, span));
-        return plain.filter().equals(Filter.NONE)
+        return plain.filter().equals(Filter.none())
                 ? Optional.empty()
                 : Optional.of(new SiteSpecializedView(plain.id(), plain));
     }
@@ -63,7 +63,7 @@ final class TimeViewTotalsFinder implements SpanReadPlan.Shelf {
     }
 
     private Optional<ChunkSource> find(Span span, ViewTimeSpecializer binding) {
-        if (binding.timeless().filter().equals(Filter.NONE)) {
+        if (binding.timeless().filter().equals(Filter.none())) {
             return Optional.of(NO_RECORDS);
         }
         return shelfOf(binding.timeless())

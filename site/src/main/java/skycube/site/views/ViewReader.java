@@ -69,7 +69,7 @@ final class ViewReader {
 
     /** Whether the answer is known to be empty without reading anything. */
     boolean isEmpty(Ask ask) {
-        return (ask.view.view().filter().equals(Filter.NONE) || extent(ask).isEmpty())
+        return (ask.view.view().filter().equals(Filter.none()) || extent(ask).isEmpty())
                 && records.get().horizon().knowsEndsOf(ask.span);
     }
 

@@ -32,7 +32,7 @@ import skycube.wire.Report;
 /** A new leader whose every report takes longer than a frame may. */
 final class FirstReportTest {
     private static final View VIEW = new View(
-            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+            Filter.all(), List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
     private static final Span ENDED = new Span(0, 60_000);
     private static final long SMALL_VIEW = 9;
     private static final Now NOW = new Now(0, 65_000);

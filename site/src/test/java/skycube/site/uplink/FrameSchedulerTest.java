@@ -36,7 +36,7 @@ import skycube.wire.SendThreshold;
 
 final class FrameSchedulerTest {
     private static final View VIEW = new View(
-            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+            Filter.all(), List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
     private static final Span WINDOW = new Span(0, 60_000);
     private static final Now NOW = new Now(0, 0);
 

@@ -103,7 +103,10 @@ final class SlowFeedTest {
 
     private static View viewBy(String column) {
         return new View(
-                Filter.ALL, List.of(Schema.CDN.column(column).orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+                Filter.all(),
+                List.of(Schema.CDN.column(column).orElseThrow()),
+                List.of(View.Measure.RECORDS),
+                List.of());
     }
 
     /** Its log's position is the time, and all its records are in the first slice. */

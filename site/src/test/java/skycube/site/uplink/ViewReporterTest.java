@@ -29,7 +29,7 @@ import skycube.wire.SendThreshold;
 
 final class ViewReporterTest {
     private static final View VIEW = new View(
-            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+            Filter.all(), List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
     private static final Span FIRST = new Span(0, 60_000);
     private static final Span SECOND = new Span(60_000, 120_000);
     private static final Now NOW = new Now(0, 0);

@@ -37,7 +37,7 @@ class WindowAskHandlerTest {
     private static final long SEALED = START + 10 * MINUTE;
     private static final long KEPT_FROM = START + 8 * MINUTE;
     private static final Column PATH = Schema.CDN.column("path").orElseThrow();
-    private static final View VIEW = new View(Filter.ALL, List.of(PATH), List.of(View.Measure.RECORDS), List.of());
+    private static final View VIEW = new View(Filter.all(), List.of(PATH), List.of(View.Measure.RECORDS), List.of());
 
     private final MemoryRecords records = new MemoryRecords();
     private final List<RollUpCopySource> peers = new ArrayList<>();
@@ -121,8 +121,8 @@ class WindowAskHandlerTest {
     @Test
     void aWindowWhoseRecordsExpireBetweenItsLoadAndItsSplitIsGone() {
         var window = new Span(KEPT_FROM + 5_000, KEPT_FROM + MINUTE);
-        var latency = new View.Distribution(Schema.CDN.column("latency_us").orElseThrow(), Filter.ALL);
-        var view = new View(Filter.ALL, List.of(), List.of(View.Measure.RECORDS), List.of(latency));
+        var latency = new View.Distribution(Schema.CDN.column("latency_us").orElseThrow(), Filter.all());
+        var view = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of(latency));
         var windows = new WindowAskHandler(cubeWithExpiredRecords(), view, Schema.CDN);
         var gone = new ArrayList<Span>();
         var now = new Now(0, 0);

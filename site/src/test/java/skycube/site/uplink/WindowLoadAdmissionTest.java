@@ -32,7 +32,7 @@ class WindowLoadAdmissionTest {
     };
     private final List<View> views = Stream.of("domain", "path", "section")
             .map(name -> List.of(Schema.CDN.column(name).orElseThrow()))
-            .map(keys -> new View(Filter.ALL, keys, List.of(View.Measure.RECORDS), List.of()))
+            .map(keys -> new View(Filter.all(), keys, List.of(View.Measure.RECORDS), List.of()))
             .toList();
     private final List<ViewReporter> channels = views.stream()
             .map(view -> new ViewReporter(cube, view.id(), view, Schema.CDN))

@@ -22,7 +22,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 
 class BadDiskTest {
-    private static final View VIEW = Draws.speedBy(Filter.ALL, "status_class");
+    private static final View VIEW = Draws.speedBy(Filter.all(), "status_class");
     private static final Span SLICE = new Span(START, START + 5_000);
 
     /** Version 1, as written for {@link #oneRecord}. */

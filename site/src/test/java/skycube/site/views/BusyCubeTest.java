@@ -23,7 +23,7 @@ class BusyCubeTest {
     private final Rig rig = new Rig(Rig.plain());
 
     BusyCubeTest() {
-        rig.cube.keep(Set.of(Draws.speedBy(Filter.ALL, "domain")));
+        rig.cube.keep(Set.of(Draws.speedBy(Filter.all(), "domain")));
         rig.runTasks();
         rig.cube.cut();
     }
@@ -84,7 +84,7 @@ class BusyCubeTest {
     @Test
     void aSmallWindowIsLoadedBeforeTheFloodedOnesThatWereAskedForEarlier() {
         var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
-        rig.cube.keep(Set.of(Draws.speedBy(Filter.ALL, "domain"), Draws.speedBy(Filter.ALL, "status")));
+        rig.cube.keep(Set.of(Draws.speedBy(Filter.all(), "domain"), Draws.speedBy(Filter.all(), "status")));
         rig.add(draws.flood(30_000, window.start()));
         rig.seal(window.end(), 0);
         rig.runTasks();
@@ -93,7 +93,7 @@ class BusyCubeTest {
         var groups = new ArrayList<Integer>();
         for (String column : List.of("domain", "domain", "domain", "status")) {
             var _ = rig.cube
-                    .load(Draws.speedBy(Filter.ALL, column), window)
+                    .load(Draws.speedBy(Filter.all(), column), window)
                     .thenAccept(totals -> groups.add(totals.groups().size()));
         }
         rig.runTasks();
@@ -104,7 +104,7 @@ class BusyCubeTest {
     @Test
     void loadsShareTheTotalsOfAFloodsSlice() {
         var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
-        View view = Draws.speedBy(Filter.ALL, "domain");
+        View view = Draws.speedBy(Filter.all(), "domain");
         rig.add(draws.flood(50_000, window.start()));
         rig.runTasks();
         long through = rig.cube.cut().position();

@@ -45,7 +45,7 @@ final class Draws {
                 filter,
                 Stream.of(keys).map(Draws::column).toList(),
                 List.of(Measure.RECORDS),
-                List.of(new View.Distribution(column("latency_us"), Filter.ALL)));
+                List.of(new View.Distribution(column("latency_us"), Filter.all())));
     }
 
     /** Records no two of which have the same domain or path. */
@@ -116,7 +116,7 @@ final class Draws {
     }
 
     private Filter maybeFilter() {
-        return random.nextBoolean() ? Filter.ALL : filter(2);
+        return random.nextBoolean() ? Filter.all() : filter(2);
     }
 
     private Filter filter(int depth) {

@@ -19,7 +19,7 @@ import skycube.site.views.ThreeCubes.Node;
 /** A site calls a span expired only if nothing that it keeps can answer it. It keeps records for two minutes here. */
 class ExpiredTimeTest {
     private static final View BY_PATH =
-            new View(Filter.ALL, List.of(Draws.column("path")), List.of(View.Measure.RECORDS), List.of());
+            new View(Filter.all(), List.of(Draws.column("path")), List.of(View.Measure.RECORDS), List.of());
     private static final long BEGUN = START + 10 * MINUTE + 20_000;
     private static final Span SECOND_MINUTE = new Span(START + 11 * MINUTE, START + 12 * MINUTE);
 

@@ -19,7 +19,7 @@ import skycube.site.PaneCopySource;
 
 /** What a follower leaves to the leader, and how little is left to do when it takes over. */
 class FollowerTest {
-    private static final View BY_DOMAIN = Draws.speedBy(Filter.ALL, "domain");
+    private static final View BY_DOMAIN = Draws.speedBy(Filter.all(), "domain");
     private static final Span FIRST_MINUTE = new Span(START, START + 60_000);
 
     private final Draws draws = new Draws(new SplittableRandom(1));

@@ -71,8 +71,10 @@ class GrownRollUpTest {
 
     private Collection<List<Long>> totalsBy(Field key) {
         List<Measure> measures = List.of(
-                Measure.RECORDS, new Measure(Fold.SUM, ORIGIN, Filter.ALL), new Measure(Fold.MIN, ORIGIN, Filter.ALL));
-        View view = new View(Filter.ALL, List.of(key), measures, List.of()).withNullCounts();
+                Measure.RECORDS,
+                new Measure(Fold.SUM, ORIGIN, Filter.all()),
+                new Measure(Fold.MIN, ORIGIN, Filter.all()));
+        View view = new View(Filter.all(), List.of(key), measures, List.of()).withNullCounts();
         return Oracle.tables(rig.await(rig.cube.look(view, FIRST_HOURS).load()))
                 .getFirst()
                 .values();

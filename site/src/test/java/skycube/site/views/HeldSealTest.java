@@ -21,7 +21,7 @@ class HeldSealTest {
     private static final Span HOLD = new Span(START, START + SLICES * Span.SLICE_MILLIS);
     private static final Span LAST_MINUTE = new Span(HOLD.end() - 60_000, HOLD.end());
     private static final List<View> VIEWS =
-            List.of(Draws.speedBy(Filter.ALL, "domain", "path"), Draws.speedBy(Filter.ALL, "path"));
+            List.of(Draws.speedBy(Filter.all(), "domain", "path"), Draws.speedBy(Filter.all(), "path"));
 
     private final Draws draws = new Draws(new SplittableRandom(1));
     private boolean hasDiskRoom = true;

@@ -18,7 +18,7 @@ import skycube.cube.aggregate.SliceAccumulator;
 /** Whatever the traffic and whoever fails to listen, the cube holds no more than it was given, and stays right. */
 class MemoryTest {
     private static final long MEMORY_BYTES = 4 << 20;
-    private static final View EVERY_KEY = Draws.speedBy(Filter.ALL, "domain", "path");
+    private static final View EVERY_KEY = Draws.speedBy(Filter.all(), "domain", "path");
 
     private final Draws draws = new Draws(new SplittableRandom(1));
     private final Rig rig = new Rig(Rig.plain().withLimits(MEMORY_BYTES, 2));
@@ -61,7 +61,7 @@ class MemoryTest {
 
     @Test
     void soItIsIfTheViewsDifferOnlyInTheirMeasures() {
-        View plain = Draws.speedBy(Filter.ALL, "domain", "path");
+        View plain = Draws.speedBy(Filter.all(), "domain", "path");
         assertHandedOverInParts(filters(80)
                 .map(filter -> new View.Distribution(Draws.column("latency_us"), filter))
                 .map(speeds -> new View(plain.filter(), plain.keys(), plain.measures(), List.of(speeds)))
@@ -122,7 +122,7 @@ class MemoryTest {
 
     @Test
     void aSmallViewKeepsItsIncrementsWhenALargeOneLosesThem() {
-        View byStatus = Draws.speedBy(Filter.ALL, "status");
+        View byStatus = Draws.speedBy(Filter.all(), "status");
         rig.cube.keep(Set.of(EVERY_KEY, byStatus));
         rig.runTasks();
         rig.cube.cut();

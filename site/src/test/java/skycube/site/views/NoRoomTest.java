@@ -20,8 +20,8 @@ import skycube.cube.View;
 
 /** One history of a cube is run over and over, and each time another table finds no room to grow. */
 class NoRoomTest {
-    private static final View FIRST = Draws.speedBy(Filter.ALL, "domain");
-    private static final View LATER = Draws.speedBy(Filter.ALL, "path");
+    private static final View FIRST = Draws.speedBy(Filter.all(), "domain");
+    private static final View LATER = Draws.speedBy(Filter.all(), "path");
     private static final Span MINUTE = new Span(START, START + 60_000);
     /** A new table's slabs, which are too small ever to be refused. */
     private static final long EMPTY_BYTES = 64;
@@ -96,6 +96,6 @@ class NoRoomTest {
         rig.assertLoads(FIRST, MINUTE);
         rig.assertLoads(LATER, MINUTE);
         rig.seal(MINUTE.end() + 60_000, MINUTE.end());
-        rig.assertLoads(new View(Filter.ALL, FIRST.keys(), FIRST.measures(), List.of()), MINUTE);
+        rig.assertLoads(new View(Filter.all(), FIRST.keys(), FIRST.measures(), List.of()), MINUTE);
     }
 }

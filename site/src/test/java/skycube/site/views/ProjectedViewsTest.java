@@ -26,7 +26,7 @@ import skycube.site.Cube;
 /** Views with expressions, which the oracle works out for each record. */
 class ProjectedViewsTest {
     private static final Span MINUTE = new Span(Rig.START, Rig.START + 60_000);
-    private static final View PLAIN = Draws.speedBy(Filter.ALL, "status");
+    private static final View PLAIN = Draws.speedBy(Filter.all(), "status");
     private static final View PREFIXES = byPrefix("2");
     private static final View GREEDY = byPrefix("9");
 
@@ -145,7 +145,7 @@ class ProjectedViewsTest {
     }
 
     private static View byPrefix(String length) {
-        return new View(Filter.ALL, List.of(computed(length, "path")), PLAIN.measures(), PLAIN.distributions());
+        return new View(Filter.all(), List.of(computed(length, "path")), PLAIN.measures(), PLAIN.distributions());
     }
 
     private static Column computed(String expression, String... columns) {

@@ -35,7 +35,7 @@ class RecordListerTest {
 
     @Test
     void theNewestLinesAreFoundWithoutReadingTheOlderSlices() {
-        PartialTotals lines = load(lines(Filter.ALL, 30, new ByColumn(BOOKED, true)), SPAN);
+        PartialTotals lines = load(lines(Filter.all(), 30, new ByColumn(BOOKED, true)), SPAN);
 
         assertThat(timesOf(lines)).hasSize(30).containsOnly(SPAN.end() - 5_000, SPAN.end() - 10_000);
         assertThat(rig.scannedSlices()).isEqualTo(2);
@@ -53,7 +53,7 @@ class RecordListerTest {
 
     @Test
     void itsViewIsNeverTotalledAsRecordsComeAndLeavesNoPanes() {
-        View view = lines(Filter.ALL, 5);
+        View view = lines(Filter.all(), 5);
         rig.cube.keepFor(List.of(new ViewDemand(view, WindowSeries.once(SPAN), 1_000, true, 0, true)));
 
         assertThat(timesOf(load(view, SPAN))).hasSize(5).containsOnly(START);
@@ -69,7 +69,7 @@ class RecordListerTest {
         }
         rig.add(batch.build());
 
-        assertThatThrownBy(() -> load(lines(Filter.ALL, 1_000), new Span(SPAN.end(), SPAN.end() + 5_000)))
+        assertThatThrownBy(() -> load(lines(Filter.all(), 1_000), new Span(SPAN.end(), SPAN.end() + 5_000)))
                 .hasCauseInstanceOf(TooCostlyException.class)
                 .hasMessageContaining("lower the LIMIT");
     }
@@ -78,7 +78,7 @@ class RecordListerTest {
     void aSpanWhoseRecordsHaveExpiredIsNotTakenForEmpty() {
         rig.seal(SPAN.end() + 60_000, START + 60_000);
 
-        assertThatThrownBy(() -> load(lines(Filter.ALL, 5), SPAN)).hasCauseInstanceOf(ExpiredException.class);
+        assertThatThrownBy(() -> load(lines(Filter.all(), 5), SPAN)).hasCauseInstanceOf(ExpiredException.class);
     }
 
     private PartialTotals load(View view, Span span) {

@@ -43,7 +43,7 @@ class RestartedLogTest {
         Batch batch = new Draws(new SplittableRandom(1)).batch(20, slice::start);
         log.apply(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
         log.apply(new Command.Seal(slice.end(), 0));
-        SpanSnapshotReader look = cube.look(Draws.speedBy(Filter.ALL, "domain"), slice);
+        SpanSnapshotReader look = cube.look(Draws.speedBy(Filter.all(), "domain"), slice);
         assertThat(look.load().join().size()).isPositive();
 
         checkpoints.load();

@@ -17,9 +17,9 @@ import skycube.site.views.ThreeCubes.Node;
 /** The hubs stop making progress after ten minutes. The long-term roll-up cannot answer the view, which is by path. */
 class RetainedTotalsTest {
     private static final View BY_PATH =
-            new View(Filter.ALL, List.of(Draws.column("path")), List.of(View.Measure.RECORDS), List.of());
+            new View(Filter.all(), List.of(Draws.column("path")), List.of(View.Measure.RECORDS), List.of());
     private static final View BY_STATUS = new View(
-            Filter.ALL,
+            Filter.all(),
             List.of(Draws.column("path"), Draws.column("status")),
             List.of(View.Measure.RECORDS),
             List.of());

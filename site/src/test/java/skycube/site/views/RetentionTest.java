@@ -30,7 +30,7 @@ class RetentionTest {
     private static final long RECORDS_KEPT = 2 * HOUR;
 
     private static final View BY_DOMAIN =
-            new View(Filter.ALL, List.of(Draws.column("domain")), List.of(Measure.RECORDS), List.of());
+            new View(Filter.all(), List.of(Draws.column("domain")), List.of(Measure.RECORDS), List.of());
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final Draws draws = new Draws(random);
@@ -115,7 +115,7 @@ class RetentionTest {
 
     @Test
     void diskAndMemoryLevelOff() {
-        rig.cube.keep(Set.of(BY_DOMAIN, Draws.speedBy(Filter.ALL, "path")));
+        rig.cube.keep(Set.of(BY_DOMAIN, Draws.speedBy(Filter.all(), "path")));
         live(4 * DAY);
         int files = rig.panes.list().size();
         SiteCube.Stats before = rig.cube.stats();
@@ -126,7 +126,7 @@ class RetentionTest {
                 .isBetween(before.paneBytes() * 95 / 100, before.paneBytes() * 105 / 100);
         assertThat(rig.cube.stats().memoryBytes()).isEqualTo(before.memoryBytes());
         var lastDay = new Span(rig.sealedBefore - DAY, rig.sealedBefore);
-        rig.assertLoads(Draws.speedBy(Filter.ALL, "path"), lastDay);
+        rig.assertLoads(Draws.speedBy(Filter.all(), "path"), lastDay);
     }
 
     @Test

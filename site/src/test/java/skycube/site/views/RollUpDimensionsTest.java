@@ -17,9 +17,9 @@ import skycube.cube.View;
 import skycube.site.views.ThreeCubes.Node;
 
 class RollUpDimensionsTest {
-    private static final View COUNT = new View(Filter.ALL, List.of(), List.of(View.Measure.RECORDS), List.of());
+    private static final View COUNT = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of());
     private static final View BY_SECTION =
-            new View(Filter.ALL, List.of(Draws.column("section")), List.of(View.Measure.RECORDS), List.of());
+            new View(Filter.all(), List.of(Draws.column("section")), List.of(View.Measure.RECORDS), List.of());
     private static final Span FIRST_MINUTE = new Span(START, START + MINUTE);
     private static final Span FIRST_HOUR = new Span(START, START + HOUR);
 

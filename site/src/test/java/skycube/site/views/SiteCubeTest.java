@@ -20,8 +20,8 @@ import skycube.cube.WindowSeries;
 
 /** What the random histories cannot see: that views do become ready, and what an answer costs. */
 class SiteCubeTest {
-    private static final View BY_DOMAIN = Draws.speedBy(Filter.ALL, "domain");
-    private static final View BY_STATUS = Draws.speedBy(Filter.ALL, "status");
+    private static final View BY_DOMAIN = Draws.speedBy(Filter.all(), "domain");
+    private static final View BY_STATUS = Draws.speedBy(Filter.all(), "status");
     private static final Span FIRST_MINUTE = new Span(START, START + 60_000);
 
     private final Draws draws = new Draws(new SplittableRandom(1));

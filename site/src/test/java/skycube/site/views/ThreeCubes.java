@@ -35,7 +35,7 @@ final class ThreeCubes {
     static final long MINUTE = RetentionHorizon.MINUTE_MILLIS;
     static final long HOUR = RetentionHorizon.HOUR_MILLIS;
     static final View BY_DOMAIN =
-            new View(Filter.ALL, List.of(Draws.column("domain")), List.of(View.Measure.RECORDS), List.of());
+            new View(Filter.all(), List.of(Draws.column("domain")), List.of(View.Measure.RECORDS), List.of());
 
     final MemoryRecords records = new MemoryRecords();
     final List<Node> nodes = List.of(new Node(), new Node(), new Node());

@@ -50,7 +50,7 @@ class TimeColumnsTest {
     @Test
     void aChartOfPercentilesComesFromThePanesOfItsViewWithoutTime() {
         var rig = new Rig(Rig.plain());
-        View plain = Draws.speedBy(Filter.ALL, "path", "status");
+        View plain = Draws.speedBy(Filter.all(), "path", "status");
         rig.cube.keep(Set.of(plain));
         live(rig, 2 * MINUTE, Span.SLICE_MILLIS);
         var chart = new View(
@@ -97,16 +97,16 @@ class TimeColumnsTest {
         var fromAMinute = new Filter.Between(BOOKED, START + 4 * HOUR + 7 * MINUTE, Column.MAX_TIME);
 
         for (View view : List.of(
-                chart(BOOKED.inSteps(2 * HOUR, 0), Filter.ALL), chart(BOOKED.inSteps(MINUTE, 0), fromAMinute))) {
+                chart(BOOKED.inSteps(2 * HOUR, 0), Filter.all()), chart(BOOKED.inSteps(MINUTE, 0), fromAMinute))) {
             rig.assertTotals(load(rig, view, all), view, all, rig.position);
         }
-        View byFiveMinutes = chart(BOOKED.inSteps(5 * MINUTE, 0), Filter.ALL);
+        View byFiveMinutes = chart(BOOKED.inSteps(5 * MINUTE, 0), Filter.all());
         rig.assertTotals(load(rig, byFiveMinutes, withMinutes), byFiveMinutes, withMinutes, rig.position);
 
         assertExpired(rig, byFiveMinutes, all);
-        assertExpired(rig, chart(BOOKED.inSteps(30_000, 0), Filter.ALL), withMinutes);
-        assertExpired(rig, chart(BOOKED.inSteps(MINUTE, 1), Filter.ALL), withMinutes);
-        assertExpired(rig, chart(EVENT.inSteps(HOUR, 0), Filter.ALL), withMinutes);
+        assertExpired(rig, chart(BOOKED.inSteps(30_000, 0), Filter.all()), withMinutes);
+        assertExpired(rig, chart(BOOKED.inSteps(MINUTE, 1), Filter.all()), withMinutes);
+        assertExpired(rig, chart(EVENT.inSteps(HOUR, 0), Filter.all()), withMinutes);
         assertExpired(
                 rig, chart(BOOKED.inSteps(HOUR, 0), new Filter.Between(BOOKED, 0, START + 4 * HOUR)), withMinutes);
     }
@@ -115,7 +115,7 @@ class TimeColumnsTest {
         return new View(
                 filter,
                 List.of(step, Draws.column("status_class")),
-                List.of(Measure.RECORDS, new Measure(Fold.SUM, Draws.column("bytes"), Filter.ALL)),
+                List.of(Measure.RECORDS, new Measure(Fold.SUM, Draws.column("bytes"), Filter.all())),
                 List.of());
     }
 
