@@ -18,7 +18,7 @@ Without them, `domain = 1.5` also matches `1.50`.
 | DuckDB's own types of prepared parameters | Of 15 statements, it gave them for 3 |
 | Bind a marker in quotes, and read its cast from the plan (chosen) | It told the type in 10 of the 15. In the other 5 no text can be bound, which is an answer too |
 
-`FractionResolver` does that in the catalog's child, over empty tables, and only for a statement with such a value. If one marker cannot be bound, it tries them one by one.
+`ParameterTypeResolver` does that in the catalog's child, over empty tables, and only for a statement with such a value. If one marker cannot be bound, it tries them one by one.
 Our first version made one round of that, and took a text for a number while a later place still lacked its text.
 
 **Cost.** Such a statement is bound once more. A named statement with a `numeric` parameter is described three times, once in its life.

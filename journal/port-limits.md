@@ -24,8 +24,9 @@ would have served stale values, so a request shares the next computation instead
 
 **What went wrong.**
 - Over HTTPS, a flood of refused headers made *good* requests fail with 400, "Illegal character". Every test had passed;
-  only a flood beside real traffic showed it. From Jetty 12.1.15's bytecode we think that two threads use a refused request's
-  buffer while one returns it to the pool. We did not prove that. The server now pools no buffers, so connections cannot
+  only a flood beside real traffic showed it. Jetty's source shows how, in `HttpConnection` after 12.1.16: `badMessage` has another thread send the refusal,
+  and that thread then resumes reading, while the first may still be returning the request's buffer to the pool. Such a
+  connection serves no further request. The server now pools no buffers, so connections cannot
   share one, whichever path is at fault. `HttpLimitsTest` failed with the pool and passes without. What the allocations
   cost a busy site has not been measured.
 - The first handler for the `log` port looked for TLS before gRPC had installed it, and so broke every connection.

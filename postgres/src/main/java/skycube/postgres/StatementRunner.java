@@ -18,6 +18,7 @@ import skycube.postgres.catalog.Relation;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
+import skycube.postgres.text.LagDefaults;
 import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.TokenRewriteRule;
@@ -43,13 +44,13 @@ record StatementRunner(
         return !statement.tokens().isEmpty() && !SessionCommands.isCommand(statement);
     }
 
-    /** The catalog has no fractions, so one in a statement about it is a text. */
+    /** The catalog has no fractions or times, so one in a statement about it is a text. */
     Statement fill(Statement statement, ParameterFiller.Values values) throws InterruptedException {
-        var resolver = new FractionResolver(statement, values);
+        var resolver = new ParameterTypeResolver(LagDefaults.widened(statement), values);
         Statement quoted = resolver.withQuotes();
         if (!resolver.hasDoubts()
                 || !givesRows(statement)
-                || CatalogQuery.of(statement).isPresent()) {
+                || CatalogQuery.of(quoted).isPresent()) {
             return quoted;
         }
         return cancellable(isCancelled -> {

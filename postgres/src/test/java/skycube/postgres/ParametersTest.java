@@ -6,10 +6,13 @@ import static skycube.postgres.Port.lines;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.util.Calendar;
 import java.util.List;
+import java.util.TimeZone;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -48,7 +51,13 @@ class ParametersTest {
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
             count(*) FROM requests WHERE bytes = ?; 7.4; 0
-            ?::varchar(3); abcdef; abc
+            ?::varchar(3), ?::char(3), ?::char; abcdef abcdef abcdef; abc|abc|a
+            ?::"numeric" * 1e4, ?::pg_catalog.numeric * 1e4; 0.0002 0.0004; 2|4
+            ?::text::numeric * 1e4, CAST((?::float8) AS numeric) * 1e4; 0.0002 0.0004; 2|4
+            DISTINCT (?)::numeric > 0, NOT (?)::numeric = 0; 0.0002 0.0002; t|t
+            lag(sum(bytes), 1, ?) OVER (), lead(max(domain), 1, ?) OVER () FROM requests; 0.5 0.50; 0.5|0.50
+            ?::real, ?::real::text, coalesce(NULL, ?::real, 1) * 123456789; 0.1 0.1 0.5; 0.1|0.1|61728394.5
+            percentile_disc(?) WITHIN GROUP (ORDER BY bytes) FROM requests; 1; 99
             count(*) FROM requests WHERE bytes < ?::numeric * 1024 * 1024 * 1024; 3; 100
             count(*) FROM requests WHERE bytes * 10 > ?::numeric * 1000.0; 0.3333333333333333; 66
             sum(bytes) * (?)::numeric FROM requests; 0.0002; 0.99
@@ -86,9 +95,43 @@ class ParametersTest {
         }
     }
 
-    @Test
-    void nothingIsGreaterThanAllOfAnArrayThatIsNull() throws SQLException {
-        try (var connection = port.connect(UNTYPED);
+    @ParameterizedTest
+    @ValueSource(strings = {"", "preferQueryMode=simple"})
+    void aDateWithTheDriversOffsetIsReadAsTheTypeBesideIt(String options) throws SQLException {
+        try (var connection = port.connect(options);
+                var statement = connection.prepareStatement(
+                        "SELECT TIMESTAMP '2027-01-08' = ?, TIMESTAMPTZ '2027-01-07 15:00:00Z' = ?, '2027-01-08 +09' = ?")) {
+            for (int place = 1; place <= 3; place++) {
+                statement.setDate(
+                        place, new Date(DuckDatabase.NOON), Calendar.getInstance(TimeZone.getTimeZone("Asia/Tokyo")));
+            }
+            assertThat(run(statement)).containsExactly("t|t|t");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UNTYPED, "preferQueryMode=simple"})
+    void aZoneThatDuckDbReadsOtherwiseIsRefused(String options) throws SQLException {
+        try (var connection = port.connect(options);
+                var named = connection.prepareStatement("SELECT hour(to_timestamp(0) AT TIME ZONE ?)");
+                var cast = connection.prepareStatement("SELECT hour(?::timestamptz)");
+                var compared = connection.prepareStatement("SELECT to_timestamp(0) < ?")) {
+            assertThat(run(named, "Asia/Tokyo")).containsExactly("9");
+            assertThat(run(cast, "2027-07-01 12:00:00 +03")).containsExactly("9");
+            for (String zone : List.of("BST", "UTC+3")) {
+                assertThatThrownBy(() -> run(named, zone)).hasMessageContaining("several meanings");
+                for (var statement : List.of(cast, compared)) {
+                    assertThatThrownBy(() -> run(statement, "2027-07-01 12:00:00 " + zone))
+                            .hasMessageContaining("several meanings");
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UNTYPED, "preferQueryMode=simple"})
+    void nothingIsGreaterThanAllOfAnArrayThatIsNull(String options) throws SQLException {
+        try (var connection = port.connect(options);
                 var statement = connection.prepareStatement("SELECT count(*) FROM requests WHERE bytes > ALL(?)")) {
             statement.setString(1, null);
             assertThat(run(statement)).containsExactly("0");

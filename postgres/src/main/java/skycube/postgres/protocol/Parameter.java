@@ -44,30 +44,46 @@ public record Parameter(@Nullable String text, PgType type) {
         return text != null && INTEGER.matcher(text).matches();
     }
 
+    /** Whether it is a text that DuckDB would misread where a number or a time is wanted. */
+    public boolean needsType() {
+        return type.isText()
+                && text != null
+                && ((spellsNumber() && !spellsInteger()) || TimeZoneTexts.needsRespelling(text));
+    }
+
     /** A text becomes a quoted literal, which takes the type of what it meets. */
     public String sql() {
         if (text == null) {
-            return type.isText() ? "NULL" : "CAST(NULL AS " + type.inDuckDb() + ")";
+            return type.isText() ? "NULL" : cast(null);
         }
         if (type.isInteger() && !spellsInteger()) {
             // DuckDB would round it.
             throw SqlState.INVALID_TEXT_REPRESENTATION.error(
                     "invalid input syntax for type " + type.spelling() + ": \"" + text + "\"");
         }
-        String cast = "CAST(" + Quoting.literal(text) + " AS " + type.inDuckDb() + ")";
         return switch (type) {
             case NAME, TEXT, UNKNOWN, BPCHAR, VARCHAR -> "(" + Quoting.literal(text) + ")";
             case NUMERIC -> decimal(text);
             // Beside any other number, PostgreSQL computes with a double. DuckDB would keep only seven digits.
-            case FLOAT4 -> "CAST(" + cast + " AS DOUBLE)";
-            case BOOL, INT2, INT4, INT8, OID, FLOAT8, JSON, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> cast;
+            case FLOAT4 -> "CAST(" + cast(text) + " AS DOUBLE)";
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> cast(TimeZoneTexts.respelled(text, type));
+            case BOOL, INT2, INT4, INT8, OID, FLOAT8, JSON, INTERVAL -> cast(text);
         };
+    }
+
+    /** As {@link #sql}, but a text stays a text, and a real a real. */
+    public String typedSql() {
+        return type.isText() || type == PgType.FLOAT4 ? cast(text) : sql();
     }
 
     /** As {@link #sql}, but a number that is whole or exact has no cast, and so the narrowest type that holds it. */
     public String bareSql() {
         boolean isExact = type == PgType.NUMERIC || (type.isInteger() && spellsInteger());
         return isExact && text != null && text.matches("-?\\d{1,18}(\\.\\d{1,18})?") ? text : sql();
+    }
+
+    private String cast(@Nullable String value) {
+        return "CAST(" + (value == null ? "NULL" : Quoting.literal(value)) + " AS " + type.inDuckDb() + ")";
     }
 
     /** DuckDB's plain DECIMAL has three places. A number without a cast has them all, but soon overflows in a product. */

@@ -104,7 +104,7 @@ public enum PgType {
         return this == other || (isNumber() && other.isNumber()) || (this == TIMESTAMP && other == DATE);
     }
 
-    private boolean isNumber() {
+    public boolean isNumber() {
         return isInteger() || this == FLOAT4 || this == FLOAT8 || this == NUMERIC;
     }
 

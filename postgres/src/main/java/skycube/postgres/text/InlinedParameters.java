@@ -9,6 +9,7 @@ import java.util.Set;
 import skycube.postgres.protocol.ArrayParameters;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
+import skycube.postgres.protocol.TimeZoneTexts;
 
 /**
  * Takes back out of a simple query those parameters that the driver has written into it, and that DuckDB would read otherwise than
@@ -28,7 +29,7 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
             if (valueAt(written, place).orElse(null) instanceof Parameter value) {
                 values.add(value);
                 var parameter = new Token(Token.Kind.PARAMETER, token.before(), "$" + values.size());
-                boolean isList = isInMembership(written, place);
+                boolean isList = isQuantified(written, place);
                 place = written.closing(place);
                 // Outside ANY and ALL, the parentheses may be those of a call or a row.
                 tokens.addAll(!isList ? List.of(token, parameter, written.at(place)) : List.of(parameter));
@@ -50,8 +51,17 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
                 single(use).text() instanceof String text ? text.getBytes(UTF_8) : null, 0, false);
     }
 
-    private static boolean isInMembership(Statement statement, int place) {
-        return ParameterFiller.isMembership(statement, statement.has(place - 2, "cast", "(") ? place - 2 : place);
+    private static boolean isQuantified(Statement statement, int place) {
+        return ParameterFiller.isQuantified(statement, statement.has(place - 2, "cast", "(") ? place - 2 : place);
+    }
+
+    /** Whether DuckDB may misread the text in the parentheses at that place. It has a form of its own for lists, which is left to it. */
+    private static boolean mayDiffer(String text, Statement statement, int place) {
+        if (statement.has(place + 3, "::")
+                || (statement.has(place - 2, "cast", "(") && statement.has(place + 3, "as"))) {
+            return !text.startsWith("[");
+        }
+        return TimeZoneTexts.needsRespelling(text) || new ValuePosition(statement, place, place + 3, 0).isTimeZone();
     }
 
     private static Optional<Parameter> valueAt(Statement statement, int place) {
@@ -59,20 +69,14 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
             return Optional.empty();
         }
         Token literal = statement.at(place + 1);
-        if (isInMembership(statement, place)) {
+        if (isQuantified(statement, place)) {
             return Optional.of(new Parameter(literal.is("null") ? null : literal.value(), PgType.UNKNOWN))
                     .filter(_ ->
                             (literal.is("null") || literal.text().startsWith("'{")) && statement.has(place + 2, ")"));
         }
-        if (literal.text().startsWith("'")
-                && (statement.has(place + 2, ")", "::")
-                        || (statement.has(place - 2, "cast", "(") && statement.has(place + 2, ")", "as")))) {
-            boolean differsInDuckDb = statement.has(place + 5, "[", "]")
-                    ? literal.value().startsWith("{")
-                    : PgType.named(statement.at(place + 4).value())
-                            .filter(FRACTIONS::contains)
-                            .isPresent();
-            return Optional.of(new Parameter(literal.value(), PgType.UNKNOWN)).filter(_ -> differsInDuckDb);
+        if (literal.text().startsWith("'") && statement.has(place + 2, ")")) {
+            return Optional.of(new Parameter(literal.value(), PgType.UNKNOWN))
+                    .filter(_ -> statement.opensGroup(place) && mayDiffer(literal.value(), statement, place));
         }
         if (!literal.text().startsWith("'") || !statement.has(place + 2, "::")) {
             return Optional.empty();

@@ -5,19 +5,15 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
+import skycube.postgres.protocol.TimeZoneTexts;
 
-/** Writes constants in the place of one statement's parameters. Sites can filter only by values that the SQL spells out. */
+/** Writes constants in the place of one statement's parameters. Sites can filter only by values that the SQL spells out. An instance is applied once. */
 public final class ParameterFiller implements TokenRewriteRule {
     /** One parameter can stand in many places, so the size of a message does not bound this. */
     private static final int MAX_CHARACTERS = 1 << 20;
-
-    /** DuckDB ignores the length. */
-    private static final Pattern LIMITED_TEXT = Pattern.compile("(?i)(?:varchar|character varying) \\( (\\d+) \\)");
 
     public interface Values {
         Parameter single(ParameterUse use);
@@ -26,42 +22,51 @@ public final class ParameterFiller implements TokenRewriteRule {
         Optional<List<Parameter>> elements(ParameterUse use);
     }
 
-    /** Decides about a text that spells a fraction, where the tokens do not tell whether a text or a number is wanted. */
-    public interface Fractions {
+    /** Decides about a text that {@linkplain Parameter#needsType needs a type}, where the tokens do not tell which. */
+    public interface Types {
         /** @param place that of the parameter in the statement */
-        Parameter read(Parameter fraction, int place);
+        Parameter typed(Parameter text, int place);
     }
 
     private final Values values;
-    private final Fractions fractions;
+    private final Types types;
     private long characters;
+    /** How many parentheses and brackets are open at the current place. */
+    private int depth;
 
-    public ParameterFiller(Values values, Fractions fractions) {
+    public ParameterFiller(Values values, Types types) {
         this.values = values;
-        this.fractions = fractions;
+        this.types = types;
     }
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
-        return membership(statement, place)
+        Optional<Replacement> found = membership(statement, place)
                 .or(() -> ParameterUse.at(statement, place)
                         .map(use -> new Replacement(use.end(), " " + counted(single(statement, place, use)) + " ")));
+        depth += found.isPresent() ? 0 : statement.at(place).nesting();
+        return found;
     }
 
     private String single(Statement statement, int place, ParameterUse use) {
-        if (isQuantified(statement, place, use) && values.elements(use).isEmpty()) {
+        boolean isQuantified = isQuantified(statement, place) && statement.has(use.end(), ")");
+        if (isQuantified && values.elements(use).isEmpty()) {
             return "[NULL]"; // DuckDB would take a null for an empty array.
         }
-        if (use.isCastToArray()) {
+        if (isQuantified || use.isCastToArray()) {
             return array(use, place);
         }
         Parameter value = values.single(use);
+        var position = ValuePosition.of(statement, place, use.end(), depth);
+        if (position.isTimeZone() && value.text() instanceof String zone) {
+            TimeZoneTexts.requireUnambiguous(zone);
+        }
         boolean isCount = statement.has(place - 1, "limit") || statement.has(place - 1, "offset");
         if (isCount && value.spellsInteger()) {
             return String.valueOf(value.text()); // The sites' dialect has a count bare.
         }
-        if (use.cast().isEmpty() && value.type().isText() && value.spellsNumber()) {
-            if (isArithmetic(statement.at(place - 1)) || isArithmetic(statement.at(use.end()))) {
+        if (use.casts().isEmpty() && value.type().isText() && value.spellsNumber()) {
+            if (position.isNumber()) {
                 Parameter number = value.as(PgType.NUMERIC);
                 return value.spellsInteger() ? "(" + number.bareSql() + ")" : number.sql();
             }
@@ -69,14 +74,17 @@ public final class ParameterFiller implements TokenRewriteRule {
                 return value.as(PgType.INT8).sql();
             }
         }
-        return constant(value, use, place, Parameter::sql);
+        boolean isShownAsSent = position.isWholeColumn()
+                && !(value.type().isText() && use.casts().isEmpty());
+        return constant(value, use, place, isShownAsSent ? Parameter::typedSql : Parameter::sql);
     }
 
     private String array(ParameterUse use, int place) {
         Optional<List<Parameter>> elements = values.elements(use);
-        return elements.filter(some -> !some.isEmpty())
+        return elements.filter(some -> !some.isEmpty() || use.casts().isEmpty())
                 .map(some -> "[" + constants(some, use, place, Parameter::sql) + "]")
-                .orElseGet(() -> "CAST(" + (elements.isPresent() ? "[]" : "NULL") + " AS " + use.cast() + "[])");
+                .orElseGet(() -> "CAST(" + (elements.isPresent() ? "[]" : "NULL") + " AS "
+                        + use.casts().getLast() + "[])");
     }
 
     /** Drivers send a list of values as {@code = ANY($1)} or {@code <> ALL($1)}, perhaps with a cast such as {@code ::text[]}. */
@@ -87,12 +95,12 @@ public final class ParameterFiller implements TokenRewriteRule {
             return Optional.empty();
         }
         return ParameterUse.at(statement, parameter)
-                .filter(use -> statement.has(use.end(), ")") && use.cast().isEmpty() != use.isCastToArray())
+                .filter(use -> statement.has(use.end(), ")") && use.casts().isEmpty() != use.isCastToArray())
                 .map(use -> new Replacement(use.end() + 1, test(isIn, use, place)));
     }
 
     /** Whether that place is the first within {@code = ANY(…)} or {@code <> ALL(…)}. */
-    static boolean isMembership(Statement statement, int place) {
+    private static boolean isMembership(Statement statement, int place) {
         return (statement.has(place - 3, "=", "any", "(")
                         && !statement.at(place - 4).text().matches("[<>!]"))
                 || statement.has(place - 4, "<", ">", "all", "(")
@@ -115,20 +123,9 @@ public final class ParameterFiller implements TokenRewriteRule {
     }
 
     private String constant(Parameter value, ParameterUse use, int place, Function<Parameter, String> toSql) {
-        if (use.cast().isEmpty()) {
-            boolean isInDoubt = value.type().isText() && value.spellsNumber() && !value.spellsInteger();
-            return toSql.apply(isInDoubt ? fractions.read(value, place) : value);
-        }
-        Matcher limited = LIMITED_TEXT.matcher(use.cast());
-        if (limited.matches()) {
-            return "left(CAST(" + value.sql() + " AS VARCHAR), " + limited.group(1) + ")";
-        }
-        return use.castType()
-                .filter(type ->
-                        !type.isText() && (value.type().isText() || value.type() == type || type == PgType.NUMERIC))
-                .map(type -> toSql.apply(value.as(type)))
-                .orElseGet(() -> "CAST(" + value.sql() + " AS "
-                        + use.castType().map(PgType::inDuckDb).orElse(use.cast()) + ")");
+        return use.casts().isEmpty()
+                ? toSql.apply(value.needsType() ? types.typed(value, place) : value)
+                : ParameterCasts.sqlOf(value, use.casts(), toSql);
     }
 
     private String counted(String sql) {
@@ -140,13 +137,10 @@ public final class ParameterFiller implements TokenRewriteRule {
         return sql;
     }
 
-    private static boolean isQuantified(Statement statement, int place, ParameterUse use) {
+    /** Whether that place is the first within the ANY or ALL of any comparison. */
+    static boolean isQuantified(Statement statement, int place) {
         return statement.at(place - 3).text().matches("[<>=]")
-                && (statement.has(place - 2, "all", "(") || statement.has(place - 2, "any", "("))
-                && statement.has(use.end(), ")");
-    }
-
-    private static boolean isArithmetic(Token token) {
-        return token.text().matches("[-+*/%^]");
+                && statement.at(place - 2).text().matches("(?i)all|any|some")
+                && statement.has(place - 1, "(");
     }
 }

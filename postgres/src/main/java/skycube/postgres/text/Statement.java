@@ -2,6 +2,7 @@ package skycube.postgres.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import skycube.postgres.protocol.SqlState;
 
@@ -11,6 +12,11 @@ public record Statement(List<Token> tokens) {
 
     private static final int MAX_PARAMETERS = 65_535;
     private static final Token NOTHING = new Token(Token.Kind.SYMBOL, "", "");
+
+    private static final Set<String> WORDS_BEFORE_VALUES = Set.of(
+            ("select distinct where having qualify on by limit offset and or not between symmetric like ilike escape"
+                            + " case when then else from for zone")
+                    .split(" "));
 
     /** The statements of a text that are not empty. */
     public static List<Statement> allIn(String sql) {
@@ -47,6 +53,15 @@ public record Statement(List<Token> tokens) {
             }
         }
         return place;
+    }
+
+    /** Whether a parenthesis at that place follows no name that would make it part of a call or a list. */
+    boolean opensGroup(int place) {
+        Token before = at(place - 1);
+        return has(place, "(")
+                && (!before.isName()
+                        || WORDS_BEFORE_VALUES.contains(before.value())
+                        || has(place - 2, "select", "all"));
     }
 
     public Statement part(int from, int to) {

@@ -28,6 +28,11 @@ public record Token(Kind kind, String before, String text) {
         return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
     }
 
+    /** It is 1 for a parenthesis, bracket or brace that opens, -1 for one that closes, and otherwise 0. */
+    int nesting() {
+        return is("(") || is("[") || is("{") ? 1 : is(")") || is("]") || is("}") ? -1 : 0;
+    }
+
     /** A word in lower case, or what stands between plain quotes. Anything else is as it was written. */
     public String value() {
         if (text.length() > 1 && (text.startsWith("'") || text.startsWith("\""))) {

@@ -20,31 +20,32 @@ import skycube.postgres.text.TokenRewriteRule;
 /**
  * Fills in one statement's parameters. A client may send 0.5 with no type, and mean a text or a number. In quotes, DuckDB would round it to
  * the type of a number beside it. Without them, it would read a text beside it as a number. So DuckDB first binds the statement with a marker
- * in the fraction's place, and the type to which it casts the marker tells which is wanted (journal/parameters.md).
+ * in the fraction's place, and the type to which it casts the marker tells which is wanted (journal/parameters.md). The same goes for a
+ * time whose zone must be respelled.
  */
-final class FractionResolver {
+final class ParameterTypeResolver {
     private static final String MARKER = "skycube parameter at ";
 
     /** In a plan, a cast has its type right after its operand. */
-    private static final Pattern CAST_TO_NUMBER = Pattern.compile(
-            "\"" + MARKER + "(\\d{1,9})\"}},\"return_type\":\\{\"id\":\"(?:\\w*INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\"");
+    private static final Pattern CAST =
+            Pattern.compile("\"" + MARKER + "(\\d{1,9})\"}},\"return_type\":\\{\"id\":\"([\\w ]+)\"");
 
     private final Statement statement;
     private final ParameterFiller.Values values;
     private final Set<Integer> placesInDoubt = new LinkedHashSet<>();
-    /** A place at which no text can be bound is not among these, and gets a number. */
-    private final Map<Integer, Boolean> isTextByPlace = new HashMap<>();
+    /** A place at which no text can be bound is not among these. */
+    private final Map<Integer, PgType> wantedByPlace = new HashMap<>();
 
-    FractionResolver(Statement statement, ParameterFiller.Values values) {
+    ParameterTypeResolver(Statement statement, ParameterFiller.Values values) {
         this.statement = statement;
         this.values = values;
     }
 
-    /** The statement with every fraction in quotes. That is all there is to do unless it then {@link #hasDoubts}. */
+    /** The statement with every such text in quotes. That is all there is to do unless it then {@link #hasDoubts}. */
     Statement withQuotes() {
-        return new ParameterFiller(values, (fraction, place) -> {
+        return new ParameterFiller(values, (text, place) -> {
                     placesInDoubt.add(place);
-                    return fraction;
+                    return text;
                 })
                 .apply(statement);
     }
@@ -63,10 +64,10 @@ final class FractionResolver {
         if (!probe(session, placesInDoubt)) {
             // A probe also fails while another place, which needs a text, still has a number. So each finding calls for
             // another round.
-            for (int known = -1; known < isTextByPlace.size(); ) {
-                known = isTextByPlace.size();
+            for (int known = -1; known < wantedByPlace.size(); ) {
+                known = wantedByPlace.size();
                 for (int place : placesInDoubt) {
-                    var _ = isTextByPlace.containsKey(place) || probe(session, Set.of(place));
+                    var _ = wantedByPlace.containsKey(place) || probe(session, Set.of(place));
                 }
             }
             if (!probe(session, Set.of())) {
@@ -75,7 +76,7 @@ final class FractionResolver {
                 session.describe(
                         TokenRewriteRule.OF_QUESTIONS.apply(filled(Set.of())).text());
                 throw SqlState.INDETERMINATE_DATATYPE.error(
-                        "a parameter with a fraction may be a text or a number here; cast it, as in $1::numeric");
+                        "the type of a parameter with a fraction or a time zone cannot be told here; cast it, as in $1::numeric");
             }
         }
         return filled(Set.of());
@@ -86,9 +87,9 @@ final class FractionResolver {
         Optional<String> plan =
                 session.plan(TokenRewriteRule.OF_QUESTIONS.apply(filled(marked)).text());
         if (plan.isPresent()) {
-            marked.forEach(place -> isTextByPlace.put(place, true));
-            for (Matcher cast = CAST_TO_NUMBER.matcher(plan.get()); cast.find(); ) {
-                isTextByPlace.put(Integer.valueOf(cast.group(1)), false);
+            marked.forEach(place -> wantedByPlace.put(place, PgType.UNKNOWN));
+            for (Matcher cast = CAST.matcher(plan.get()); cast.find(); ) {
+                wantedByPlace.put(Integer.valueOf(cast.group(1)), PgType.of(cast.group(2)));
             }
         }
         return plan.isPresent();
@@ -97,9 +98,16 @@ final class FractionResolver {
     private Statement filled(Set<Integer> marked) {
         return new ParameterFiller(
                         values,
-                        (fraction, place) -> marked.contains(place)
+                        (text, place) -> marked.contains(place)
                                 ? new Parameter(MARKER + place, PgType.UNKNOWN)
-                                : isTextByPlace.getOrDefault(place, false) ? fraction : fraction.as(PgType.NUMERIC))
+                                : typed(text, place))
                 .apply(statement);
+    }
+
+    private Parameter typed(Parameter text, int place) {
+        if (text.spellsNumber()) {
+            return wantedByPlace.getOrDefault(place, PgType.NUMERIC).isNumber() ? text.as(PgType.NUMERIC) : text;
+        }
+        return text.as(wantedByPlace.getOrDefault(place, PgType.UNKNOWN));
     }
 }

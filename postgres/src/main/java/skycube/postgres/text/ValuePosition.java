@@ -1,0 +1,45 @@
+package skycube.postgres.text;
+
+/**
+ * What the tokens around a value tell of it.
+ *
+ * @param end the place after its last token
+ * @param depth how many parentheses and brackets are open before it
+ */
+record ValuePosition(Statement statement, int start, int end, int depth) {
+    /** The position of the value together with the parentheses that hold nothing else. */
+    static ValuePosition of(Statement statement, int start, int end, int depth) {
+        int pairs = 0;
+        while (statement.opensGroup(start - pairs - 1) && statement.has(end + pairs, ")")) {
+            pairs++;
+        }
+        return new ValuePosition(statement, start - pairs, end + pairs, depth - pairs);
+    }
+
+    /** Whether it is an operand of arithmetic, or a percentile's fraction. */
+    boolean isNumber() {
+        return isArithmetic(statement.at(start - 1))
+                || isArithmetic(statement.at(end))
+                || isFirstArgumentOf("percentile_disc")
+                || isFirstArgumentOf("percentile_cont");
+    }
+
+    boolean isTimeZone() {
+        return statement.has(start - 3, "at", "time", "zone") || isFirstArgumentOf("timezone");
+    }
+
+    /** Whether it is a column of the outermost SELECT, so that nothing is computed from it. */
+    boolean isWholeColumn() {
+        return depth == 0
+                && statement.at(start - 1).text().matches("(?i)select|distinct|,")
+                && statement.at(end).text().matches("(?i)as|from|,|");
+    }
+
+    private boolean isFirstArgumentOf(String function) {
+        return statement.has(start - 2, function, "(");
+    }
+
+    private static boolean isArithmetic(Token token) {
+        return token.text().matches("[-+*/%^]");
+    }
+}
