@@ -111,7 +111,7 @@ public final class Oracle {
                 .product.describe(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
     }
 
-    static CutQuery standingCut(String sql) throws InterruptedException {
+    public static CutQuery standingCut(String sql) throws InterruptedException {
         try (var session = POOL.open(TIMEOUT_MILLIS, () -> false)) {
             return QueryCutter.standing(session, Schema.CDN, CATALOG, sql, _ -> true)
                     .cut();

@@ -2,6 +2,7 @@ package skycube.app.alerts;
 
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Hub;
@@ -9,10 +10,11 @@ import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.outer.hub.CompiledQuery;
+import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
 /** Gives alerts the same answers that a stream gets. */
-public record HubAnswerFeed(Hub hub, Streams streams) implements AnswerFeed {
+public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition> hasUpperLimit) implements AnswerFeed {
     /** As {@link Hub#follow}. */
     public interface Streams {
         boolean follow(
@@ -21,7 +23,11 @@ public record HubAnswerFeed(Hub hub, Streams streams) implements AnswerFeed {
 
     /** For a hub whose queries have no outer SQL. */
     public HubAnswerFeed(Hub hub) {
-        this(hub, Hub::follow);
+        this(hub, Hub::follow, query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit());
+    }
+
+    public HubAnswerFeed(Hub hub, StandingAnswerService standing) {
+        this(hub, standing::follow, standing::hasUpperLimit);
     }
 
     @Override
@@ -58,7 +64,7 @@ public record HubAnswerFeed(Hub hub, Streams streams) implements AnswerFeed {
     @Override
     public Shape shapeOf(QueryDefinition query) {
         CompiledQuery compiled = CompiledQuery.of(hub.schema(), query);
-        return new Shape(compiled.cut().keyNames(), compiled.hasUpperLimit());
+        return new Shape(compiled.cut().keyNames(), hasUpperLimit.test(query));
     }
 
     @Override

@@ -54,7 +54,7 @@ record HubProcess(HttpServer http) {
         Hub hub = recover(node, loop, diskGuard);
         applyOptions.accept(hub);
         var sql = OuterSqlComponents.of(new HubCaller(loop, hub, diskGuard));
-        var alerts = new AlertService(node, new HubAnswerFeed(hub, sql.standing()::follow), hub.store());
+        var alerts = new AlertService(node, new HubAnswerFeed(hub, sql.standing()), hub.store());
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));

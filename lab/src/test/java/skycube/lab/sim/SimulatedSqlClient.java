@@ -59,7 +59,7 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     AnswerFeed feed() {
-        return new HubAnswerFeed(hub, standing::follow);
+        return new HubAnswerFeed(hub, standing);
     }
 
     boolean isServing() {

@@ -23,6 +23,11 @@ final class CutQueryCodec {
         return new StoredQueryDecomposition(cut.parts(), cut.hasOuter(), description, uploads);
     }
 
+    /** Whether release 0.2 has made it, which wrote no such member. */
+    static boolean isOfLastRelease(StoredQueryDecomposition stored) {
+        return !stored.description().contains("\"sureColumn\":");
+    }
+
     static CutQuery load(StoredQueryDecomposition stored) {
         try {
             CutQuery cut = JSON.readValue(stored.description(), CutQuery.class);

@@ -9,9 +9,12 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.View;
+import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
@@ -51,6 +54,8 @@ public final class StandingAnswerService {
                     : cut.keyNames().size() < mainPart.groupBy().size();
         }
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(StandingAnswerService.class);
 
     /** The parts of a query nearly always change in one turn of the hub. If not, the others follow within a frame or two. */
     private static final int TRIES_FOR_ONE_POSITION = 10;
@@ -146,6 +151,35 @@ public final class StandingAnswerService {
     /** It needs no child, so the hub's thread may call it too. */
     public CutQuery cutOf(QueryDefinition query) {
         return compile(query).cut();
+    }
+
+    /** Release 0.2 often stored the wrong verdict with outer SQL, so its queries are looked at again. That waits for a child. */
+    public boolean hasUpperLimit(QueryDefinition query) {
+        CompiledQuery stored = compile(query);
+        try {
+            if (query.hasOuterSql() && CutQueryCodec.isOfLastRelease(query.cut().orElseThrow())) {
+                CutQuery cut = cutAgain(query, stored.cut().tables());
+                return cut.hasOuter()
+                        ? cut.membership().hasUpperLimit()
+                        : Plan.compile(schema.get(), cut.parts().getFirst()).hasUpperLimit();
+            }
+        } catch (SqlException | DuckDbException | UnansweredException e) {
+            LOG.warn("The rule {} is judged as by the release that added it: {}", query.name(), e.getMessage());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return stored.hasUpperLimit();
+    }
+
+    private CutQuery cutAgain(QueryDefinition query, List<TableName> tables) throws InterruptedException {
+        TableCatalog catalog = name -> Optional.of(tables.indexOf(name))
+                .filter(place -> place >= 0)
+                .map(query.cut().orElseThrow().lookups()::get)
+                .map(lookups::upload);
+        try (DuckDbSession session = cutting.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+            return QueryCutter.standing(session, schema.get(), catalog, query.sql(), _ -> true)
+                    .cut();
+        }
     }
 
     /** It is present while the query's outer SQL fails for some window. */
