@@ -10,7 +10,8 @@
 | Shorten the page's lease to 45 s, so that only the twin's renewals keep it | Not tried. It needs Alertmanager to prefer the earlier of two future ends, which its API does not promise |
 | **Stop renewing, and read from Alertmanager whether anybody else renews** | Chosen. Both hubs reach it, or there is no conflict |
 
-A hub leaves out a renewal that falls due between two true windows, so it now renews with each new true window while it is cut off. The gap between renewals then stays under a minute.
+A hub that was cut off left out every renewal that fell due between two true windows. The first fix renewed with each new true window. An independent test broke that with a row that came 80 s into each window.
+Now a hub leaves out renewals only for an alert whose own sites it lacks (`AlertOutboxTest.itGoesOnRenewingAPageWhoseOwnSitesItHears`).
 
 **Cost.** While a site and the other hub are both unheard, an end comes a minute later. If Alertmanager does not list its alerts, the page ends after that minute.
 

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -99,7 +100,8 @@ class AlertmanagerSenderTest {
     }
 
     private void fire(String name) {
-        var alert = new Alert(new TreeMap<>(Map.of("alertname", name)), Alert.State.FIRING, new TreeMap<>(), 0, 0);
+        var alert = new Alert(
+                new TreeMap<>(Map.of("alertname", name)), Alert.State.FIRING, new TreeMap<>(), 0, 0, Set.of());
         outbox.setFiring(name, List.of(alert), SystemClock.now());
     }
 

@@ -1,5 +1,6 @@
 package skycube.hub.alerts;
 
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.ByteReader;
@@ -12,13 +13,15 @@ import skycube.cube.ByteWriter;
  * @param annotations the row's other values, when it was last listed
  * @param since when its row was first surely true or, while it never was, first listed
  * @param trueUntil the end of the newest window that has surely had its row and, if it fires, has kept it firing. No hub can resolve it before then.
+ * @param sites those that it is true for, whose answers can resolve it
  */
 public record Alert(
         SortedMap<String, String> labels,
         State state,
         SortedMap<String, String> annotations,
         long since,
-        long trueUntil) {
+        long trueUntil,
+        Set<String> sites) {
     public enum State {
         FIRING,
         PENDING,

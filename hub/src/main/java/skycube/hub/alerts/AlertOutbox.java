@@ -63,8 +63,8 @@ public final class AlertOutbox {
     /** The cluster's time less the elapsed time. */
     private long timeOffset;
 
-    private boolean twinMayKnowMore;
-    /** The last elapsed time at which that was so. */
+    private HubReach reach = HubReach.WITHOUT_TWIN;
+    /** The last elapsed time at which it lacked both a site and the other hub. */
     private long apartAt = Now.LONG_AGO;
 
     public AlertOutbox(int receiverCount, Now start) {
@@ -80,8 +80,8 @@ public final class AlertOutbox {
         endResolved(now);
     }
 
-    synchronized void setTwinMayKnowMore(boolean mayKnowMore) {
-        twinMayKnowMore = mayKnowMore;
+    synchronized void setReach(HubReach newest) {
+        reach = newest;
     }
 
     /** Those are all the owner's firing alerts now. Its others are resolved. */
@@ -124,7 +124,8 @@ public final class AlertOutbox {
     /** What to send that Alertmanager next. Unless it is empty, report how that went before asking again. */
     public synchronized List<AlertmanagerNotice> next(int receiver, Now now) {
         endResolved(now);
-        long renewUpTo = gracePeriod.isOver(now) ? now.elapsed() - RENEW_MILLIS : Long.MIN_VALUE;
+        long renewUpTo =
+                gracePeriod.isOver(now) && !reach.hasJustGoneQuiet(now) ? now.elapsed() - RENEW_MILLIS : Long.MIN_VALUE;
         long time = now.elapsed() + timeOffset;
         return receivers
                 .get(receiver)
@@ -132,7 +133,7 @@ public final class AlertOutbox {
                         BATCH,
                         renewUpTo,
                         resolutions::containsKey,
-                        firedAlert -> twinMayKnowMore && firedAlert.mayBeOver(time),
+                        firedAlert -> firedAlert.mayBeOver(time, reach.onlyTwinMayHear()),
                         now)
                 .stream()
                 .map(firedAlert -> firedAlert.notice(time))
@@ -230,16 +231,13 @@ public final class AlertOutbox {
             firedAlert.lastsUntil = lastsUntil;
             firedAlert.isEnded = false;
             receivers.forEach(receiver -> receiver.onFired(firedAlert));
-        } else if (twinMayKnowMore && alert.trueUntil() > known.alert.trueUntil()) {
-            // A renewal that fell due between two true windows was left out.
-            receivers.forEach(receiver -> receiver.onFired(firedAlert));
         }
         firedAlert.alert = alert;
         return firedAlert;
     }
 
     private void endResolved(Now now) {
-        if (twinMayKnowMore) {
+        if (!reach.onlyTwinMayHear().isEmpty()) {
             apartAt = now.elapsed();
         }
         if (!gracePeriod.isOver(now)) {

@@ -44,6 +44,7 @@ public final class Alerting {
     private final AnswerFeed feed;
     private final RuleRunner.Parts parts;
     private final HubReturnDetector returnDetector = new HubReturnDetector();
+    private final DeferredTasks deferred;
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
@@ -67,8 +68,9 @@ public final class Alerting {
     public Alerting(
             AnswerFeed feed, Store store, Workers workers, int receivers, long memoryBytes, Supplier<Now> clock) {
         this.feed = feed;
+        deferred = new DeferredTasks(() -> returnDetector.isUnsureWhatItMissed(feed.twinPresentSince(), clock.get()));
         parts = new RuleRunner.Parts(
-                workers,
+                new Workers(deferred.before(workers.small()), deferred.before(workers.large()), workers.disk()),
                 new AlertStore(store, new GroupCommit(store, workers.disk())),
                 new AlertOutbox(receivers, clock.get()),
                 new AlertIndex(memoryBytes),
@@ -110,6 +112,7 @@ public final class Alerting {
         }
         readQueries(feed.queries());
         followSome(now);
+        deferred.poll();
         isLoaded = isLoaded || runners.values().stream().allMatch(RuleRunner::hasRun);
         for (String owner : parts.index().takeDue(view.later(now.elapsed()).time())) {
             if (runners.get(owner) instanceof RuleRunner runner) {
@@ -120,10 +123,7 @@ public final class Alerting {
 
     private void readStatus(HubStatus status, long time, Now now) {
         parts.outbox().onServing(time, returnDetector.onStatus(status, time, now), now);
-        parts.outbox()
-                .setTwinMayKnowMore(status.peer().isPresent()
-                        && !status.peerReachable()
-                        && status.sites().stream().anyMatch(site -> !site.reachable() && !site.isRetired()));
+        parts.outbox().setReach(HubReach.of(status, now));
         var heardAt = new HashMap<String, Long>();
         status.sites().stream()
                 .filter(site -> site.silentMillis() >= 0)

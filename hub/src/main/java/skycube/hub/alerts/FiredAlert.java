@@ -1,5 +1,7 @@
 package skycube.hub.alerts;
 
+import java.util.Collections;
+import java.util.Set;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
@@ -32,9 +34,9 @@ final class FiredAlert {
                 alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
     }
 
-    /** Whether its newest true window has ended, so that a hub which hears more sites may have resolved it. */
-    boolean mayBeOver(long time) {
-        return alert.trueUntil() <= time;
+    /** Whether its newest true window has ended, and a hub which hears those sites may have resolved it. */
+    boolean mayBeOver(long time, Set<String> unheardSites) {
+        return alert.trueUntil() <= time && !Collections.disjoint(alert.sites(), unheardSites);
     }
 
     void write(ByteWriter out) {
@@ -46,6 +48,12 @@ final class FiredAlert {
     static FiredAlert read(String owner, ByteReader in) {
         return new FiredAlert(
                 owner,
-                new Alert(Alert.readTexts(in), Alert.State.FIRING, Alert.readTexts(in), in.signed(), Long.MAX_VALUE));
+                new Alert(
+                        Alert.readTexts(in),
+                        Alert.State.FIRING,
+                        Alert.readTexts(in),
+                        in.signed(),
+                        Long.MAX_VALUE,
+                        Set.of()));
     }
 }

@@ -58,8 +58,13 @@ final class GroupAlert {
         lastTrueIn = stored.lastTrueIn();
         listedIn = lastTrueIn;
         firedIn = stored.hasFired() ? lastTrueIn : NONE;
+        runs.restore(since, lastTrueIn);
+        runs.doubtOpenWith(lastTrueIn, rule.windows().length());
+        onHubReturned();
+    }
+
+    void onHubReturned() {
         awaitsNewWindow = true;
-        runs.restore(since, lastTrueIn, rule.windows().length());
     }
 
     /** Whether only a proof of the row's absence can end it. */
@@ -165,7 +170,7 @@ final class GroupAlert {
 
     Alert snapshot() {
         Alert.State state = isFiring() ? Alert.State.FIRING : isInDoubt ? Alert.State.UNDECIDED : Alert.State.PENDING;
-        return new Alert(labels, state, values, since, isFiring() ? firedIn : lastTrueIn);
+        return new Alert(labels, state, values, since, isFiring() ? firedIn : lastTrueIn, sites);
     }
 
     StoredRuleState.Entry toStored(List<String> group) {

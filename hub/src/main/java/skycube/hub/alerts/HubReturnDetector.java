@@ -12,15 +12,25 @@ final class HubReturnDetector {
     /** A site that is well reconnects within this time of a hub's return. */
     private static final long RECONNECT_MILLIS = 15_000;
 
+    /** If the other hub runs, it says within this time of a return since when it has judged the rules. */
+    private static final long TWIN_GREETING_MILLIS = 5_000;
+
     private long presentAt = Now.LONG_AGO;
     private long returnedAtElapsed = Now.LONG_AGO;
     private long returnedAt = Long.MIN_VALUE;
-    private boolean hasServed;
+    private volatile boolean hasServed;
+    private volatile long servedAt = Now.LONG_AGO;
+    private volatile long awaitsTwinUntil = Now.LONG_AGO;
 
     /** Takes the status of a hub that serves. Returns whether it has just come back. */
     boolean onStatus(HubStatus status, long time, Now now) {
         boolean hearsAnybody = status.peerReachable() || status.sites().stream().anyMatch(SiteStatus::reachable);
-        boolean isBack = !hasServed || (hearsAnybody && now.since(presentAt) > ABSENCE_MILLIS);
+        boolean isBack = now.since(hearsAnybody ? presentAt : servedAt) > ABSENCE_MILLIS;
+        // At its start, a hub has waited for the other before it serves.
+        if (isBack && hasServed && status.peer().isPresent()) {
+            awaitsTwinUntil = now.elapsed() + TWIN_GREETING_MILLIS;
+        }
+        servedAt = now.elapsed();
         hasServed = true;
         presentAt = hearsAnybody ? now.elapsed() : Now.LONG_AGO;
         if (isBack) {
@@ -28,6 +38,12 @@ final class HubReturnDetector {
             returnedAt = time;
         }
         return isBack;
+    }
+
+    /** Whether it has been away, and has yet to learn whether the other hub paged meanwhile. Any thread may ask. */
+    boolean isUnsureWhatItMissed(long twinPresentSince, Now now) {
+        return (hasServed && now.since(servedAt) > ABSENCE_MILLIS)
+                || (now.elapsed() < awaitsTwinUntil && twinPresentSince == Long.MAX_VALUE);
     }
 
     boolean hasJustReturned(Now now) {

@@ -11,6 +11,9 @@ import skycube.cube.Span;
  * @param heardAt by site, when it was last heard, if it has been
  */
 record RuleEvaluationContext(long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt) {
+    /** A hub that has been back for this long has paged for what it found, and has ended no page yet. */
+    private static final long TWIN_CATCH_UP_MILLIS = 10_000;
+
     RuleEvaluationContext later(long millis) {
         return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt);
     }
@@ -25,10 +28,11 @@ record RuleEvaluationContext(long time, long returnedAt, long twinPresentSince, 
     }
 
     /**
-     * Whether the other hub was there for the window, and this one came back only after the next had ended. The other has then paged
-     * for its rows, and may have resolved those pages since.
+     * Whether the other hub was there for the window or has caught up on it, and this one came back only after the next had ended.
+     * The other has then paged for its rows, and may have resolved those pages since.
      */
     boolean hasMissed(Span window, long slideMillis) {
-        return twinPresentSince < window.end() && window.end() + slideMillis <= returnedAt;
+        return window.end() + slideMillis <= returnedAt
+                && twinPresentSince < Math.max(window.end(), returnedAt - TWIN_CATCH_UP_MILLIS);
     }
 }

@@ -153,6 +153,7 @@ final class RuleRunner {
     private void step(@Nullable Answer answer) {
         RuleState current = state != null ? state : load();
         RuleEvaluationContext hub = parts.hub().get();
+        current.setReturnedAt(hub.returnedAt());
         if (answer != null) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             current.judge(
@@ -210,6 +211,6 @@ final class RuleRunner {
     private static Alert withMore(Alert alert, int more) {
         var annotations = new TreeMap<>(alert.annotations());
         annotations.put("more_alerts", Integer.toString(more));
-        return new Alert(alert.labels(), alert.state(), annotations, alert.since(), alert.trueUntil());
+        return new Alert(alert.labels(), alert.state(), annotations, alert.since(), alert.trueUntil(), alert.sites());
     }
 }

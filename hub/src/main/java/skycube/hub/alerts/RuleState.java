@@ -24,6 +24,7 @@ final class RuleState {
     private final ResolvedGroups resolved;
     private long newestSettled = Long.MIN_VALUE;
     private long newestFinal = Long.MIN_VALUE;
+    private long returnedAt = Long.MIN_VALUE;
 
     RuleState(Rule rule) {
         this(rule, new StoredRuleState(new ResolvedGroups(rule.createdAt()), List.of()));
@@ -33,6 +34,14 @@ final class RuleState {
         this.rule = rule;
         resolved = stored.resolved();
         stored.alerts().forEach(alert -> alerts.put(alert.group(), new GroupAlert(rule, alert)));
+    }
+
+    /** Is told when the hub last came back from an absence. What was pending before that may be long over. */
+    void setReturnedAt(long time) {
+        if (time != returnedAt) {
+            returnedAt = time;
+            alerts.values().forEach(GroupAlert::onHubReturned);
+        }
     }
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.hub.model.SiteStatus;
@@ -83,6 +84,7 @@ public enum SiteAlerts {
                 Alert.State.FIRING,
                 new TreeMap<>(Map.of("description", describe(site))),
                 time,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                Set.of());
     }
 }

@@ -74,9 +74,13 @@ final class TrueWindowRuns {
         }
     }
 
-    /** Takes back a run that was stored before a restart. Those of its windows that may have been open then are in doubt until they are reported again. */
-    void restore(long since, long last, long windowMillis) {
+    /** Takes back a run that was stored before a restart. */
+    void restore(long since, long last) {
         put(new Run(last - Math.max(0, last - since) / slideMillis * slideMillis, last, since));
+    }
+
+    /** Doubts the windows that may have been open together with that one, until they are reported again. */
+    void doubtOpenWith(long last, long windowMillis) {
         for (long window = last; window >= last - windowMillis; window -= slideMillis) {
             onDoubt(window);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import skycube.testing.KnownBug;
 
 /** Alertmanager 0 takes what it is sent unless a test takes it down. Alertmanager 1 never replies. */
 class AlertOutboxTest {
+    private static final HubReach APART = new HubReach(Set.of("unheard"), Now.LONG_AGO);
     private static final long WALL_AT_START = 1_800_000_000_000L;
 
     private int second;
@@ -111,7 +113,7 @@ class AlertOutboxTest {
         fire("held", "current");
         run(20);
 
-        outbox.setTwinMayKnowMore(true);
+        outbox.setReach(APART);
 
         List<String> taken = run(2_000);
         assertThat(taken).filteredOn(line -> line.contains("held")).containsExactly("1201 held fires");
@@ -119,10 +121,30 @@ class AlertOutboxTest {
     }
 
     @Test
+    void itGoesOnRenewingAPageWhoseOwnSitesItHears() {
+        fire("nearby");
+        run(20);
+
+        outbox.setReach(APART);
+
+        assertThat(run(50)).containsExactly("31 nearby fires", "61 nearby fires");
+    }
+
+    @Test
+    void itRenewsNothingBeforeItKnowsThatItIsCutOff() {
+        fire("held");
+        run(20);
+
+        outbox.setReach(new HubReach(Set.of(), now().elapsed()));
+
+        assertThat(run(15)).isEmpty();
+    }
+
+    @Test
     void itSendsEvenThoseAgainOnceTheAlertmanagerHasBeenDown() {
         fire("held", "current");
         run(20);
-        outbox.setTwinMayKnowMore(true);
+        outbox.setReach(APART);
 
         isDown = true;
         run(20);
@@ -222,7 +244,7 @@ class AlertOutboxTest {
         fire(name);
         outbox = new AlertOutbox(2, now());
         fire(name);
-        Stream.of(outbox, other).forEach(hub -> hub.setTwinMayKnowMore(true));
+        Stream.of(outbox, other).forEach(hub -> hub.setReach(APART));
         return other;
     }
 
@@ -239,7 +261,8 @@ class AlertOutboxTest {
     }
 
     private static Alert pending(String name) {
-        return new Alert(alert(name).labels(), Alert.State.PENDING, new TreeMap<>(), WALL_AT_START, WALL_AT_START);
+        return new Alert(
+                alert(name).labels(), Alert.State.PENDING, new TreeMap<>(), WALL_AT_START, WALL_AT_START, Set.of());
     }
 
     private void restart() {
@@ -285,6 +308,7 @@ class AlertOutboxTest {
                 Alert.State.FIRING,
                 new TreeMap<>(),
                 WALL_AT_START,
-                name.equals("current") ? Long.MAX_VALUE : WALL_AT_START);
+                name.equals("current") ? Long.MAX_VALUE : WALL_AT_START,
+                Set.of(name.equals("nearby") ? "heard" : "unheard"));
     }
 }

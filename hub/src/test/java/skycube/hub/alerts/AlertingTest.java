@@ -53,6 +53,46 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
+    void norIfBothWereDownAndTheOtherCameBackWellBeforeIt() {
+        twinPresentSince = 70_000;
+
+        assertThat(alertsAfterOldFinals(startAt(100))).isEmpty();
+    }
+
+    @Test
+    void norDoesAHubThatWasPausedWhileAnAlertWasPending() {
+        queries.put("errors", ruleThatWaits(5_000));
+        Alerting alerting = startAt(1);
+        offer(followers.getFirst(), window(0).with("x"));
+
+        clock = new Now(100_000, 100_000);
+        offer(followers.getFirst(), window(0).with("x"));
+        alerting.poll(clock);
+        runTasks();
+        twinPresentSince = 0;
+        alerting.poll(clock);
+        runTasks();
+
+        assertThat(alerting.outbox().next(0, clock)).isEmpty();
+        offer(followers.getFirst(), window(1).asFinal());
+        assertThat(alertsOf(alerting)).isEmpty();
+    }
+
+    @Test
+    void afterAPauseItPagesForWhatItFindsIfTheOtherHubStaysUnheard() {
+        Alerting alerting = startAt(1);
+        clock = new Now(100_000, 100_000);
+        alerting.poll(clock);
+        offer(followers.getFirst(), window(3).asFinal().with("x"));
+
+        clock = new Now(105_000, 105_000);
+        alerting.poll(clock);
+        runTasks();
+
+        assertThat(alertsOf(alerting)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    @Test
     void butItPagesForWhatNoHubIsKnownToHaveSeen() {
         assertThat(alertsAfterOldFinals(startAt(100))).extracting(Alert::state).containsExactly(Alert.State.FIRING);
     }
@@ -79,8 +119,12 @@ class AlertingTest implements AnswerFeed {
     @Test
     void aLatePageOfASlidingRuleLastsAWindowAndNotASlide() {
         queries.put("errors", rule(0, 1_000));
-        AlertOutbox outbox = startAt(100).outbox();
-        clock = new Now(200_000, 200_000);
+        Alerting alerting = startAt(100);
+        AlertOutbox outbox = alerting.outbox();
+        for (long time = 101_000; time <= 200_000; time += 1_000) {
+            clock = new Now(time, time);
+            alerting.poll(clock);
+        }
         offer(followers.getLast(), window(15).asFinal().with("x"));
         offer(followers.getLast(), window(16).asFinal());
 
