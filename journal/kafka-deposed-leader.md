@@ -1,6 +1,8 @@
 # A replaced Kafka leader moved the lease
 
-**Found** by an independent test of the Kafka source. A partition's leader was cut off from Kafka's controller for 70 s, but not from clients. The new leader's records were booked late, with no mark.
+**Suspected** in an independent test of the Kafka source. A partition's leader and the member were cut off from Kafka's controller and the other broker for 70 s.
+Nine runs showed nothing. The script made its topic as soon as the second broker had registered, and did not check that this broker became the leader.
+With a wait of 20 s and that check, the finals were 300, six times 0 and 5,400, for about 900 each, with no mark. With the fix they were right, and the member warned of its standing lease (one run each).
 
 **Cause.** The old leader went on telling its old end, so the partition seemed idle, and the lease followed the clock.
 

@@ -5,6 +5,6 @@
 **Cause.** A header is no bad record, so it never reached that topic.
 
 **Fix.** Each copy carries its partition's headers in `skycube-fields`. A header among the records would not do, since partitions share the topic and retention can delete it.
-A format that knows no headers, such as a forgotten `--format`, can only keep the `#Fields` line as a record. Partitions with different headers of as many columns are then still confused.
+Headers are noted under any format, since a forgotten `--format` is the likeliest slip.
 
 **Test.** `PartitionFeedTest.aRejectedRecordIsLaterReadByItsOwnHeader`.

@@ -1,13 +1,57 @@
 package skycube.kafka;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
+import skycube.formats.ParsedLine;
 
 /** Carries a partition's {@code #Fields} lines in its {@link Progress}, so that every member names the columns alike. */
 final class PartitionHeaders {
     /** A progress that has no headers is given those among this many earlier records. Each of a CDN's files begins with them. */
     private static final long SEARCHED_RECORDS = 1_000_000;
 
-    private PartitionHeaders() {}
+    /** It notes the headers in place of a format that has no use for them, since that format may be the wrong one. */
+    private static final LineFormat ANY_WITH_HEADERS = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+
+    private final LineFormat reader;
+    private final LineFormat keeper;
+
+    /** Follows the records that come after that progress. */
+    PartitionHeaders(LineFormat format, Progress progress) {
+        reader = format.after(progress.headers());
+        keeper = usesHeaders() ? reader : ANY_WITH_HEADERS.after(progress.headers());
+    }
+
+    ParsedLine parse(ConsumerRecord<byte[], byte[]> record) {
+        ParsedLine parsed = RejectedRecord.readerOf(record, reader).parse(PartitionSender.lineOf(record));
+        if (!(parsed instanceof ParsedLine.Request)) {
+            note(record);
+        }
+        return parsed;
+    }
+
+    void note(ConsumerRecord<byte[], byte[]> record) {
+        keeper.noteIfHeader(PartitionSender.lineOf(record));
+    }
+
+    List<String> present() {
+        return worthKeeping(keeper.headers());
+    }
+
+    List<String> neededBy(ConsumerRecord<byte[], byte[]> record) {
+        return worthKeeping(RejectedRecord.readerOf(record, keeper).headers());
+    }
+
+    private List<String> worthKeeping(List<String> headers) {
+        return usesHeaders() || !headers.equals(ANY_WITH_HEADERS.headers()) ? headers : List.of();
+    }
+
+    private boolean usesHeaders() {
+        return !reader.headers().isEmpty();
+    }
 
     static Progress completed(Progress progress, LineFormat format, PartitionSender.History history) {
         if (!progress.headers().isEmpty() || format.headers().isEmpty() || progress.done() == 0) {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineFormat;
-import skycube.formats.ParsedLine;
 import skycube.shipper.accounting.BodyWriter;
 import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
@@ -112,9 +111,9 @@ final class PartitionSender {
     Outcome send(Progress progress, RecordBuffer.Taken taken, long caughtUpMillis, boolean isWhole)
             throws InterruptedException {
         note(progress);
-        LineFormat reader = format.after(progress.headers());
-        Batch batch = batchOf(progress, taken.records(), reader, caughtUpMillis);
-        var after = new Progress(progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), reader.headers());
+        var headers = new PartitionHeaders(format, progress);
+        Batch batch = batchOf(progress, taken.records(), headers, caughtUpMillis);
+        var after = new Progress(progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), headers.present());
         try {
             return switch (deliverOnceInService(batch)) {
                 case BatchVerdict.Receipt receipt -> {
@@ -145,22 +144,16 @@ final class PartitionSender {
     }
 
     private Batch batchOf(
-            Progress progress, List<ConsumerRecord<byte[], byte[]>> records, LineFormat reader, long caughtUpMillis) {
+            Progress progress,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            PartitionHeaders headers,
+            long caughtUpMillis) {
         var body = new BodyWriter();
-        records.forEach(record -> body.add(parse(record, reader)));
+        records.forEach(record -> body.add(headers.parse(record)));
         LineFormat timeReader = format.after(progress.headers());
         Stream<Long> times = records.stream()
                 .flatMap(record -> RejectedRecord.readerOf(record, timeReader).millisOfLine(lineOf(record)).stream());
         return new Batch(producer, progress.batchEnd(), site, body.compress(), lease.claim(caughtUpMillis, times));
-    }
-
-    /** A header that this format has no use for is kept, since the rejected records after it need it. */
-    private static ParsedLine parse(ConsumerRecord<byte[], byte[]> record, LineFormat reader) {
-        byte[] line = lineOf(record);
-        ParsedLine parsed = RejectedRecord.readerOf(record, reader).parse(line);
-        return parsed instanceof ParsedLine.NoRequest && reader.headers().isEmpty() && LineFormat.mayBeHeader(line)
-                ? ParsedLine.Misfit.ofLayout("a #Fields line needs a format whose layout is tabs")
-                : parsed;
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
@@ -181,18 +174,15 @@ final class PartitionSender {
         var rejected = new ArrayList<RejectedRecord>();
         if (receipt.rejectedCount() > 0 || receipt.hasUncounted()) {
             var fates = new ReceiptLineOutcomes(batch.body(), receipt);
-            LineFormat reader = format.after(progress.headers());
+            var headers = new PartitionHeaders(format, progress);
             for (int index = 0; index < records.size(); index++) {
                 ConsumerRecord<byte[], byte[]> record = records.get(index);
                 ReceiptLineOutcomes.Fate fate = fates.of(index + 1);
                 if (fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT) {
-                    rejected.add(new RejectedRecord(
-                            record,
-                            producer,
-                            fate.reason(),
-                            RejectedRecord.readerOf(record, reader).headers()));
-                } else if (fate.kind() == ReceiptLineOutcomes.Kind.NO_REQUEST) {
-                    reader.noteIfHeader(lineOf(record));
+                    rejected.add(new RejectedRecord(record, producer, fate.reason(), headers.neededBy(record)));
+                }
+                if (fate.kind() != ReceiptLineOutcomes.Kind.COUNTS) {
+                    headers.note(record);
                 }
             }
         }

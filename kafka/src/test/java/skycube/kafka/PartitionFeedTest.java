@@ -20,6 +20,7 @@ import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.RetryingSender;
+import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -99,6 +100,18 @@ class PartitionFeedTest {
         Batch batch = sendNext(feed, "{\"ts\":" + (nowMillis + aheadOfNowMillis) + "}");
 
         assertThat(batch.sentThroughMillis().orElseThrow()).isLessThan(nowMillis - 300_000);
+    }
+
+    @Test
+    @KnownBug(value = "a lease that is nearly overdue follows the records' own times", failsWith = "the lease")
+    void norDoesItInABacklogThatIsNearlyOverdue() throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        long oldestUnreadMillis = nowMillis - 12 * 60_000;
+        PartitionFeed feed = resumed(Progress.at(0, "fra"));
+
+        Batch batch = sendNext(feed, "{\"ts\":" + (oldestUnreadMillis + 60_000) + "}");
+
+        assertThat(batch.sentThroughMillis().orElseThrow()).as("the lease").isLessThanOrEqualTo(oldestUnreadMillis);
     }
 
     @Test
