@@ -30,8 +30,8 @@ public record RestoredLogVerdict(long epoch, long rejectsBefore) {
     Optional<Refusal> refusalOf(Batch batch, List<Epoch> unchecked) {
         if (!unchecked.isEmpty() && hasRecordBefore(batch, unchecked.getLast().startMillis())) {
             return refusal(
-                    ("this site was started on disks that may be old, and takes no record from before %s until the hubs have"
-                                    + " checked its log. Send the batch again once the site can reach them")
+                    ("this site was started on disks that may be old, and takes no record from before %s until a hub has"
+                                    + " checked its log, or both if it was restored or moved. Send the batch again once it can reach them")
                             .formatted(Instant.ofEpochMilli(unchecked.getLast().startMillis())));
         }
         // The node that parsed the batch had yet to hear of the check. Next time it rejects just those lines.
