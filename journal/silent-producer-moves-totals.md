@@ -65,6 +65,23 @@ loaded on one thread of their own, and left to the hubs if the hold ends first.
 - **That answers stay within 15 s when the leader changes during a hold is not shown at full rate.** Both runs missed it, on a machine that was overloaded. It holds in the simulator, where work takes no time.
   The second column predates change 5. In a flood, top lists were also wide for moments after the kill, and once before it.
 - A hub evaluates every held window again at each report, and walks them all in each sweep. That made the trials of a hold too slow to finish: two were stopped after 15 minutes.
-- Open answers once looked 77 s stale under `lateness: 70s`. We found no cause, and no hold has shown it.
+- Open answers once looked 77 s stale under `lateness: 70s`. We found no cause, and no hold has shown it. Nor did a later run of real nodes with that setting:
+  six kinds of query were followed at both hubs for three minutes, through the death of the leader and of a hub, and the stalest answer was 6.2 s old.
+
+## The leader's death, once more
+
+Three runs of one flooded site at 50,000 records/s under 400 queries. Its nodes, both hubs and the load shared four cores of their own, on a busy machine.
+
+| | flooded before the kill for | stalest answer |
+| --- | ---: | ---: |
+| with a hold | 260 s | 16.2 s |
+| with a hold, and each load logged | 225 s | 13.5 s |
+| the same flood without a hold, logged likewise | 225 s | 13.1 s |
+
+We had guessed that small views' held windows get in the way of large views' present ones. They do not: over 1,000 of them loaded within a second. With or without
+the hold, the new leader takes about 6 s to load the flood's present windows, which have 10 million groups. Those loads run in turn, so windows of 12,501 groups waited 4 s too.
+
+That stays [a known issue](../docs/known-issues.md). Another order would help only the lighter windows, and the flood's own have the same promise. They need a faster load, or
+followers that keep them ready. The run at the full rate, with the cores that the manual asks for, was not made.
 
 **Tests.** `LeasesTest` in `site` and in the simulator, `SilentProducerTest`, `HeldSealTest`, `WindowsTest` and `SealPolicyTest`. `simulate --leases` passed seeds 1 to 80.

@@ -16,6 +16,7 @@ import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
+import skycube.testing.KnownBug;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -99,6 +100,29 @@ class BusyCubeTest {
         rig.runTasks();
 
         assertThat(groups).containsExactly(1, 30_000, 30_000, 30_000);
+    }
+
+    @Test
+    @KnownBug(
+            value = "loads of over 1 MB run in the order in which they were asked for",
+            failsWith = "the order of the loads")
+    void soIsOneWithAFractionOfTheirGroups() {
+        var flooded = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
+        var lighter = new Span(flooded.end(), flooded.end() + Span.SLICE_MILLIS);
+        rig.add(draws.flood(150_000, flooded.start()));
+        rig.add(draws.flood(30_000, lighter.start()));
+        rig.seal(lighter.end(), 0);
+        rig.runTasks();
+        rig.cube.cut();
+
+        var loaded = new ArrayList<Span>();
+        for (Span window : List.of(flooded, flooded, flooded, lighter)) {
+            var _ = rig.cube.load(Draws.speedBy(Filter.all(), "domain"), window).thenRun(() -> loaded.add(window));
+        }
+        rig.runTasks();
+
+        assertThat(loaded).hasSize(4);
+        assertThat(loaded).as("the order of the loads").startsWith(lighter);
     }
 
     @Test
