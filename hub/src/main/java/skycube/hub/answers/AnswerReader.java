@@ -77,13 +77,22 @@ public final class AnswerReader {
                 .map(AnswerVersion::answer);
     }
 
+    /** The newest answer for the definition's first window, while readers get an earlier one because its bounds are wide. */
+    public Optional<Answer> heldAnswer(QueryDefinition definition, Now now) {
+        return firstPendingOf(definition).flatMap(pending -> pending.answer().held(now));
+    }
+
     /** The sites that no longer have the records of the definition's first window. */
     public Set<String> sitesThatLack(QueryDefinition definition) {
-        return sharedPlans
-                .query(definition)
-                .map(query -> query.sharedPlan().pendingAnswers().get(query.firstWindow()))
+        return firstPendingOf(definition)
                 .map(pending -> pending.inquiry().expiredAt())
                 .orElse(Set.of());
+    }
+
+    private Optional<PendingAnswer> firstPendingOf(QueryDefinition definition) {
+        return sharedPlans
+                .query(definition)
+                .map(query -> query.sharedPlan().pendingAnswers().get(query.firstWindow()));
     }
 
     private CompletableFuture<AnswerReply> find(

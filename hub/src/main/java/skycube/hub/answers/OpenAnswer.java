@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
+import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.wire.FreshnessBudget;
 
@@ -66,6 +67,11 @@ final class OpenAnswer {
 
     boolean isHeld() {
         return state instanceof Held;
+    }
+
+    /** The newest answer, while it waits for the sites' replies to sharpen it. */
+    Optional<Answer> held(Now now) {
+        return state instanceof Held held ? Optional.of(held.next.asOf(now).answer()) : Optional.empty();
     }
 
     boolean isKeptBack() {

@@ -59,12 +59,23 @@ public final class LookBackRunner {
                         timeoutMillis,
                         now)
                 .thenCompose(_ -> answers.reader().read(question, span.start(), null, polledAt.get()))
+                .thenApply(reply -> withMostSites(question, reply))
                 .thenApply(lookup -> lookup instanceof AnswerReply.Found(Answer answer)
                                 && !answer.missing().isEmpty()
                         ? new AnswerReply.Found(explainMissing(question, answer))
                         : lookup)
                 .whenComplete((_, _) -> writer.await(() -> true, 0, polledAt.get())
                         .thenRun(() -> writer.learn(List.of(DeletedIds.of(question)))));
+    }
+
+    /** A question gets no later revision, so wide bounds are no reason to keep a site out of its answer. */
+    private AnswerReply withMostSites(QueryDefinition question, AnswerReply reply) {
+        return answers.reader()
+                .heldAnswer(question, polledAt.get())
+                .filter(held -> reply instanceof AnswerReply.Found(Answer shown)
+                        && held.sites().size() > shown.sites().size())
+                .<AnswerReply>map(AnswerReply.Found::new)
+                .orElse(reply);
     }
 
     private Answer explainMissing(QueryDefinition question, Answer answer) {

@@ -43,7 +43,10 @@ final class TwoHubs {
     }
 
     TwoHubs(TestHooks seams, int sites) {
-        var load = new TrafficSettings(2, 3, 0, false, 45);
+        this(seams, sites, new TrafficSettings(2, 3, 0, false, 45));
+    }
+
+    TwoHubs(TestHooks seams, int sites, TrafficSettings load) {
         ClusterLayout layout = new Scenario(0, sites, load, 64 << 20, List.of(), List.of(), List.of()).layout();
         world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
         producers = world.sites().stream()
