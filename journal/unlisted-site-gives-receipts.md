@@ -8,6 +8,8 @@
 
 **Fix.** The hubs [show it the fleet](added-site-misses-write-off.md), which it stores in its log. `FleetStandingCheck` replies 503 to batches while that fleet lacks the site. This needs no new message or format.
 
+That first let a forged fleet with another schema and no sites stop a site, as `ForgedFleetTest` showed. The check now passes over a fleet that the log's schema does not fit, as the rest of the node does.
+
 **What remains.** A site that has never heard a hub goes by its file, since a site that is cut off must save.
 
 **Test.** `FleetStandingCheckTest.aSiteSavesRecordsUntilItHearsOfAFleetThatLacksIt`.

@@ -124,8 +124,14 @@ final class SiteNode {
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
+        // A fleet that this log's schema does not fit is forged, and says nothing about where the site stands.
         var standing = new FleetStandingCheck(
-                node.site().name(), () -> log.catalog().fleet(), log::acceptedFleet, log::append);
+                node.site().name(),
+                () -> log.catalog()
+                        .fleet()
+                        .filter(fleet -> fleet.conflictWith(firstSchema).isEmpty()),
+                log::acceptedFleet,
+                log::append);
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, standing::append);
         log.refuseBatchesBy(new OutdatedBatchRule(schema, service));
         TlsDialer dialer = node.dialer(loop);
