@@ -15,6 +15,8 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
@@ -113,6 +115,24 @@ class OpenBugsTest {
         assertThat(hubs.isFinal(EAST, "s1", 70))
                 .as("the window after the reboot")
                 .isTrue();
+    }
+
+    /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
+    @Test
+    @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")
+    void aLiveListingStaysExactAfterAChangeOfLeaderOnALinkWithRoom() {
+        var listing = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 120);
+        var run = Recording.of(Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 40), listing)
+                .with(Fault.Kind.FLOOD, 0, 120, 120, 100)
+                .with(Fault.Kind.STARVE, 0, 1, 270, 30_000)
+                .with(Fault.Kind.KILL_LEADER, 0, 215, 10, 0));
+
+        assertThat(run.live("q0", 120, 215))
+                .isNotEmpty()
+                .allMatch(seen -> seen.answer().exact());
+        assertThat(run.live("q0", 215, 238))
+                .as("the answers after the change")
+                .allMatch(seen -> seen.answer().exact());
     }
 
     /** The leader of s2 can send no more, from that long after its report. It has just spoken, to confirm another query. */
