@@ -123,9 +123,9 @@ final class QuorumScenarioGenerator {
                 OperatorAction.Kind.LOSE_SEVERAL_SITES, random.nextInt(sites), random.nextInt(2), start()));
     }
 
-    /** The others must stay a quorum, so none of them leaves. */
+    /** The hidden site must stay no quorum, so none of the others leaves. */
     private void hideHubAndSite(int site) {
-        if (sites >= 3) {
+        if (sites >= 2) {
             actions.removeIf(action -> DEPARTURES.contains(action.kind()));
             actions.add(new OperatorAction(OperatorAction.Kind.HIDE_HUB_AND_SITE, site, random.nextInt(2), start()));
         }
