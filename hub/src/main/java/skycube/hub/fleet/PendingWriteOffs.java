@@ -36,7 +36,7 @@ final class PendingWriteOffs {
         return of(List.of(site), asked).isEmpty()
                 ? outcome
                 : new ChangeOutcome.Unsettled(
-                        ("%s. This write-off stays noted for %d minutes. Those of lost sites, and the removal of a lost hub,"
+                        ("%s. This write-off stays noted at this hub for %d minutes. Those of lost sites, and the removal of a lost hub,"
                                         + " take effect together once they are enough")
                                 .formatted(reason, LIFE.toMinutes()));
     }
