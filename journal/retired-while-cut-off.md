@@ -22,6 +22,19 @@ it refuses batches with records from that `until` on. If it does not accept with
 
 **Tests.** `SiteStandingTest.aSiteIsRetiredOnlyWhileItIsInReach`, `aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn`, and `FleetStandingCheckTest`.
 
+## A new site was left out
+
+An independent test of this fix cut off an added site just before its `since`, and retired it. It confirmed 720 records, and the finals counted 430. Only voters were asked to accept first, and a new site votes only once it is in service
+and heard. Now every site is asked, and only voters count towards the quorum. A site that was added and never started must therefore be written off. Test: `SiteStandingTest.soIsANewSiteThatIsNoVoterYet`.
+
+The same test moved the `since` of a site that ran without ever having had a link: 450 confirmed, 100 counted. That is a [known issue](../docs/known-issues.md), since the hubs cannot tell such a site from one that is not yet built.
+
+| option | why not |
+| --- | --- |
+| The site accepts a later `since` first | A site that has reported cannot be postponed, so none ever could. All finals would wait for a site whose opening is late |
+| A new site saves nothing until it has heard a hub | A site is promised to save while it is cut off |
+| The site books those records into its first window, as late ones | It would work, but moves records between sealed slices, which nothing in the log or the cube can do yet. Not built |
+
 ## A lead of the same test
 
 A write-off that got 503 stayed noted after its site had returned, and a second outage could carry it out. It is now forgotten: `aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack`.

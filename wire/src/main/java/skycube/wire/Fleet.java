@@ -235,13 +235,12 @@ public record Fleet(
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The voters of the earlier version that retire sooner in this one, and that it does not write off. */
-    public List<String> votersRetiringSoonerThanIn(Fleet earlier) {
+    /** The sites of the earlier version that retire sooner in this one, and that it does not write off. */
+    public List<String> sitesRetiringSoonerThanIn(Fleet earlier) {
         return sites.stream()
                 .filter(site -> site.until() < earlier.orAbsent(site).until()
                         && site.writeOff().isEmpty())
                 .map(FleetSite::name)
-                .filter(name -> earlier.voters().contains(name))
                 .toList();
     }
 

@@ -229,7 +229,7 @@ final class FleetChangeQueue {
                     "both hubs must agree and the other is out of reach. Bring it back, or replace or remove it in the"
                             + " topology. If this hub's topology has left it out already, the hub's status says why that has not removed it");
         }
-        List<String> retiring = next.votersRetiringSoonerThanIn(fleet);
+        List<String> retiring = next.sitesRetiringSoonerThanIn(fleet);
         List<String> absent = links.voters().outOfReach(retiring, now);
         if (!absent.isEmpty()) {
             return Optional.of("a site must take part in its own retirement, or it would go on confirming records, and "

@@ -1,5 +1,6 @@
 package skycube.hub.fleet;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ import skycube.wire.vote.FinalWindowClaims;
  * grant no more claims under it, and collects the claims that they hold. Its second has them accept the successor.
  *
  * <p>A site that the successor retires sooner accepts it before any other is asked to. So no ballot can decide on a retirement of which
- * that site has not heard, and the site gives no receipt for a record that the retirement would leave uncounted.
+ * that site has not heard, and the site gives no receipt for a record that the retirement would leave uncounted. That includes a new site
+ * which is no voter yet, although its acceptance counts towards no quorum.
  */
 final class PaxosRound {
     private static final long RESEND_MILLIS = 700;
@@ -79,7 +81,7 @@ final class PaxosRound {
     void onVote(String site, VoteReply.Vote vote) {
         if (vote.id() != request.id()
                 || vote.verdict() != VoteReply.Verdict.GRANTED
-                || !electorate.voters().contains(site)) {
+                || !(electorate.voters().contains(site) || acceptingFirst.contains(site))) {
             return;
         }
         if (chosen.isPresent()) {
@@ -105,7 +107,7 @@ final class PaxosRound {
             chosenAt = now.elapsed();
             acceptingFirst = acceptedEarlier.isPresent()
                     ? List.of()
-                    : chosen.orElseThrow().votersRetiringSoonerThanIn(present);
+                    : chosen.orElseThrow().sitesRetiringSoonerThanIn(present);
             request = new VoteRequest.Accept(
                     request.id() + 1, signer.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
             sentAt = Now.LONG_AGO;
@@ -114,7 +116,8 @@ final class PaxosRound {
             sentAt = now.elapsed();
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
-        return chosen.filter(_ -> isDecidedBy(accepting, mayOverride));
+        return chosen.filter(_ -> isDecidedBy(
+                electorate.voters().stream().filter(accepting::contains).toList(), mayOverride));
     }
 
     /** Whether a site has failed to accept its own retirement in time. Only another ballot can then end the vote. */
@@ -135,7 +138,7 @@ final class PaxosRound {
         return now.since(beganAt) >= PATIENCE_MILLIS || hasHeardAll || knowAllClaims.test(fenced);
     }
 
-    private boolean isDecidedBy(Set<String> sites, BooleanSupplier mayOverride) {
+    private boolean isDecidedBy(Collection<String> sites, BooleanSupplier mayOverride) {
         return electorate.isQuorum(sites) || (electorate.decides(sites) && mayOverride.getAsBoolean());
     }
 

@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.testing.KnownBug;
 import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
 import skycube.wire.VoteRequest;
 
@@ -32,6 +35,38 @@ class SiteStandingTest {
         hubs.join("s2", "east", "west");
         hubs.run(20);
         assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    @Test
+    void soIsANewSiteThatIsNoVoterYet() {
+        FleetSite added = addN0(at(200));
+        hubs.run(20);
+        hubs.separate("n0", "east", "west");
+        hubs.run(20);
+        assertThat(put(added.withTimes(at(200), at(300)))).asString().contains("its own retirement");
+
+        hubs.join("n0", "east", "west");
+        hubs.run(20);
+        assertThat(put(added.withTimes(at(200), at(300)))).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(hubs.hub(EAST).fleet().voters()).doesNotContain("n0");
+    }
+
+    @Test
+    @KnownBug(
+            value = "a new site that is cut off looks like one that is not yet built",
+            failsWith = "the time from which it counts")
+    void aNewSiteThatNoHubHasHeardCountsFromWhenItBeganToConfirmRecords() {
+        FleetSite added = addN0(at(60));
+        hubs.separate("n0", "east", "west");
+        put(added.withTimes(at(90), Long.MAX_VALUE));
+        hubs.runUntil(100);
+
+        assertThat(hubs.world().sites().getLast().catalog().fleet())
+                .as("so it goes by its file")
+                .isEmpty();
+        assertThat(hubs.hub(EAST).fleet().site("n0").orElseThrow().since())
+                .as("the time from which it counts")
+                .isEqualTo(at(60));
     }
 
     @Test
@@ -122,7 +157,23 @@ class SiteStandingTest {
     }
 
     private ChangeOutcome retireS2(long until) {
-        return hubs.call(EAST, (hub, now) -> hub.putSite(s2().withTimes(s2().since(), until), now));
+        return put(s2().withTimes(s2().since(), until));
+    }
+
+    private ChangeOutcome put(FleetSite site) {
+        return hubs.call(EAST, (hub, now) -> hub.putSite(site, now));
+    }
+
+    /** Its nodes have only just started. */
+    private FleetSite addN0(long since) {
+        var added = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", since, Long.MAX_VALUE);
+        ClusterLayout file = TopologyEdits.with(hubs.world().layout(), added);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(file);
+        hubs.machine(EAST).start();
+        hubs.run(15);
+        hubs.world().addSite(added, file);
+        return hubs.hub(EAST).fleet().site("n0").orElseThrow();
     }
 
     private FleetSite s2() {
