@@ -6,4 +6,7 @@
 
 **Fix.** A file inherits only from older ones. The backlog has one reader for each log.
 
+That was not enough. In an upgrade under load and faults, 2,912 lines of an old backlog were read by the header of a file that began after the upgrade. Such a part now takes its own file's header, which its marks identify.
+Lines that 0.2.0 had kept have no marks, and get the log's newest header, as they did then.
+
 **Test.** `FieldsHeaderTest.aNewerFilesHeaderDoesNotNameTheColumnsOfAnOlderOne`, and `ReleasedStateTest`.

@@ -64,7 +64,7 @@ public final class Shipper implements Closeable {
         rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = rejectedLines.holdsLease();
         logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations(), checkpoint.headersByLog());
-        assembler = new BatchAssembler(logs::readerFor, sending.oldLines(), checkpoint.acceptance());
+        assembler = new BatchAssembler(logs::readerOf, sending.oldLines(), checkpoint.acceptance());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));
         } catch (IOException | RuntimeException e) {

@@ -1,13 +1,20 @@
 package skycube.shipper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.formats.FormatResolver;
+import skycube.shipper.follow.FollowOptions;
+import skycube.shipper.follow.LogFollower;
+import skycube.shipper.follow.LogLocations;
+import skycube.shipper.follow.RawLineChunk;
+import skycube.shipper.progress.ProgressTable;
 
 /**
  * A shipper of release 0.2.0 left the sample when it was killed in an outage. One line was saved, one kept and one in a batch.
@@ -15,6 +22,29 @@ import skycube.formats.FormatResolver;
  */
 class ReleasedStateTest extends ShippingFixture {
     private static final Path SAMPLE = Path.of("src/test/samples/0.2.0");
+
+    @Test
+    void aChunkThatWasStoredWithoutHeadersIsReadByItsOwnFileAndNotByANewerOne() throws Exception {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        String line = "2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n";
+        Files.writeString(log, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n" + line);
+        var options = new FollowOptions(arguments, state, cluster, format, false, whenUnsure);
+        var progress = new ProgressTable();
+        var locations = new LogLocations();
+        RawLineChunk chunk;
+        try (var before = new LogFollower(options, progress, locations, new HashMap<>())) {
+            before.begin(true);
+            chunk = before.read(LogFollower.Mode.AHEAD).batchLines().parts().getFirst();
+        }
+        Files.move(log, rotated(1));
+        Files.writeString(log, "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem\n");
+
+        try (var after = new LogFollower(options, progress, locations, new HashMap<>())) {
+            after.begin(false);
+
+            assertThat(after.readerOf(chunk).withoutTime(line.getBytes(UTF_8))).contains("\"bytes\":512");
+        }
+    }
 
     @Test
     void everyLineThatTheLastReleaseLeftUnsavedIsSavedOnce() throws Exception {

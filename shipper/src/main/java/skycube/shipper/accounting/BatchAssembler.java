@@ -1,10 +1,8 @@
 package skycube.shipper.accounting;
 
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,18 +21,15 @@ import skycube.shipper.state.PendingBatch;
 public final class BatchAssembler {
     private static final Logger LOG = LoggerFactory.getLogger(BatchAssembler.class);
 
-    private final Function<String, LineFormat> newReader;
+    private final Function<RawLineChunk, LineFormat> readers;
     private final OldLinesPolicy oldLines;
     private final LogAcceptanceStates acceptance;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
 
-    /** Lines that release 0.2.0 or another format has put into the backlog rest on the headers of earlier parts. */
-    private final Map<String, LineFormat> readers = new HashMap<>();
-
-    /** @param newReader gives a reader of the format for a log */
+    /** @param readers gives a reader of the format for each part, in their order */
     public BatchAssembler(
-            Function<String, LineFormat> newReader, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
-        this.newReader = newReader;
+            Function<RawLineChunk, LineFormat> readers, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
+        this.readers = readers;
         this.oldLines = oldLines;
         this.acceptance = acceptance;
     }
@@ -43,7 +38,7 @@ public final class BatchAssembler {
     public PendingBatch of(List<RawLineChunk> parts) {
         var body = new BodyWriter();
         for (RawLineChunk part : parts) {
-            LineFormat reader = part.formatOr(readers.computeIfAbsent(part.log(), newReader));
+            LineFormat reader = part.formatOr(readers.apply(part));
             LineBoundaries.forwards(part.lines()).forEach(line -> body.add(unlessSkipped(reader.parse(line), part)));
         }
         return new PendingBatch(body.compress(), parts, RawLineChunk.marksDue(parts));

@@ -25,11 +25,16 @@ final class FileHeaders {
     /** A file that begins without a header goes on from its log's last one. */
     private final Map<String, List<String>> byLog;
 
-    /** For a log of which nothing was read in this format, the headers at the beginnings of all its files. */
+    /** Each log's headers at the start: those that were stored, or else those at the beginnings of all its files. */
     private final Map<String, List<String>> foundByLog = new HashMap<>();
 
-    /** Likewise, those of the files that are older than each one. */
+    /** For a log with none stored, those of the files that are older than each one. */
     private final Map<LogFile, List<String>> foundBefore = new WeakHashMap<>();
+
+    /** Likewise, those with which each file begins, by its marks. */
+    private final Map<Long, List<String>> foundByMark = new HashMap<>();
+
+    private final Map<String, LineFormat> sendersByLog = new HashMap<>();
 
     /** @param byLog the last headers of each log, which this keeps up to date */
     FileHeaders(LineFormat format, Map<String, List<String>> byLog) {
@@ -42,6 +47,7 @@ final class FileHeaders {
         byLog.values()
                 .removeIf(
                         ofOtherFormat -> !format.after(ofOtherFormat).headers().equals(ofOtherFormat));
+        foundByLog.putAll(byLog);
         for (LogFile file : files) {
             String log = file.listed().log().toString();
             if (!format.headers().isEmpty() && !byLog.containsKey(log)) {
@@ -49,12 +55,26 @@ final class FileHeaders {
                 foundBefore.put(file, reader.headers());
                 search(file, BEGINNING_BYTES, reader);
                 foundByLog.put(log, reader.headers());
+                FileFingerprints.possibleFor(file, format).forEach(mark -> foundByMark.put(mark, reader.headers()));
             }
         }
     }
 
     LineFormat readerFor(String log) {
-        return format.after(byLog.getOrDefault(log, foundByLog.getOrDefault(log, List.of())));
+        return format.after(foundByLog.getOrDefault(log, List.of()));
+    }
+
+    /**
+     * For the chunk that is sent next. One that release 0.2.0 or another format has put into the backlog has no headers before it.
+     * It rests on those of its file, or if that is gone, of the log's earlier chunks.
+     */
+    LineFormat readerOf(RawLineChunk chunk) {
+        for (long mark : chunk.marks()) {
+            if (foundByMark.remove(mark) instanceof List<String> ofFile) {
+                sendersByLog.put(chunk.log(), format.after(ofFile));
+            }
+        }
+        return sendersByLog.computeIfAbsent(chunk.log(), this::readerFor);
     }
 
     byte[] putBefore(LinesRead.Part part) throws IOException {
@@ -74,9 +94,8 @@ final class FileHeaders {
         if (byText.get(part.text()) instanceof Known known && known.offset == part.offset()) {
             return known.reader;
         }
-        LineFormat reader = !byLog.containsKey(log) && foundBefore.get(part.file()) instanceof List<String> earlier
-                ? format.after(earlier)
-                : readerFor(log);
+        LineFormat reader = format.after(byLog.getOrDefault(
+                log, foundBefore.getOrDefault(part.file(), readerFor(log).headers())));
         search(part.file(), part.offset(), reader);
         return reader;
     }

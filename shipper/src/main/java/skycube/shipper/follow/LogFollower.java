@@ -132,9 +132,14 @@ public final class LogFollower implements Closeable {
         return logs;
     }
 
-    /** A reader of the format that knows the last headers that were seen in that log. */
+    /** A reader of the format that knows the headers that the log had at this start. */
     public LineFormat readerFor(String log) {
         return headers.readerFor(log);
+    }
+
+    /** A reader for the chunk that is sent next. */
+    public LineFormat readerOf(RawLineChunk chunk) {
+        return headers.readerOf(chunk);
     }
 
     /** Whether the log has surely not been followed before this start. */
