@@ -49,6 +49,10 @@ Older entries use [older names of classes](class-names.md).
 - [nulls](nulls.md): nulls without a new data path.
 - [sorted-segments](sorted-segments.md): sorting record files once they have ended.
 - [ratis-changes](ratis-changes.md): what the site's log adds to Ratis.
+- [connector-memory](connector-memory.md): one budget for a connector's memory.
+- [kafka-progress-at-site](kafka-progress-at-site.md): where a Kafka partition stands when its group is gone.
+- [lease-moves-on-proof](lease-moves-on-proof.md): a lease moves only on proof.
+- [starts-on-old-disks](starts-on-old-disks.md): one check for every start on disks that may be old.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
@@ -113,6 +117,8 @@ Older entries use [older names of classes](class-names.md).
 - [three-hundred-sites-hub](three-hundred-sites-hub.md): a hub under hundreds of sites: what grew with sites times queries.
 - [upgrades](upgrades.md): upgrading node by node.
 - [three-hundred-sites-again](three-hundred-sites-again.md): 300 sites and 10,000 queries, tried again.
+- [alert-runs](alert-runs.md): an alert's wait is a run of windows.
+- [token-shares](token-shares.md): a share of everything for each token.
 
 **The sites' vote**
 - [claims](claims.md): the sites record a claim before a hub shows a final; what it costs, and what remains.
@@ -131,6 +137,11 @@ Older entries use [older names of classes](class-names.md).
 - [operators-spellings](operators-spellings.md): questions as operators and their tools spell them.
 - [dashboard-speed](dashboard-speed.md): panels, the first chart, and a top list with a percentile.
 - [more-questions](more-questions.md): questions that were refused without need.
+- [bounds-through-outer-sql](bounds-through-outer-sql.md): bounds and sure rows through outer SQL.
+- [cuts-of-the-last-release](cuts-of-the-last-release.md): queries that release 0.2 has cut.
+- [one-upper-limit-rule](one-upper-limit-rule.md): one rule for what an upper limit is.
+- [parameters](parameters.md): what a parameter means.
+- [statement-gate](statement-gate.md): one gate before DuckDB.
 
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
@@ -156,6 +167,9 @@ Older entries use [older names of classes](class-names.md).
 - [three-versions](three-versions.md): three versions under one workload with faults.
 - [last-check](last-check.md): the last independent check before 0.2.0.
 - [last-runs](last-runs.md): the referee's last runs before 0.2.0.
+- [pages-of-each-rule](pages-of-each-rule.md): one table of rules, faults and pages.
+- [recovered-work](recovered-work.md): what was kept of the work that did not land.
+- [review-of-file-handling](review-of-file-handling.md): a review of syncs, drafts and dropped errors.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -190,6 +204,8 @@ Older entries use [older names of classes](class-names.md).
 - [two-failures-make-late](two-failures-make-late.md): a rolling restart of the followers made a punctual producer's records late.
 - [slow-vote](slow-vote.md): with one node down and another on a slow disk, a site elected no leader.
 - [slow-receipts-make-late](slow-receipts-make-late.md): slow receipts made punctual producers' records late.
+- [emptied-hub-revives-loss](emptied-hub-revives-loss.md): an emptied hub made a sound site reject a backlog.
+- [restart-suspects-sorted-files](restart-suspects-sorted-files.md): every restart took every sorted file for damaged.
 
 **Bugs in ingest and the shipper**
 - [extension-second-rotation](extension-second-rotation.md): the shipper lost a copy that had been rotated twice.
@@ -215,6 +231,36 @@ Older entries use [older names of classes](class-names.md).
 - [wrong-schema-forgotten](wrong-schema-forgotten.md): a site forgot that its schema is wrong.
 - [shipper-shifts-fields](shipper-shifts-fields.md): an unquoted nginx value with a space shifted the later fields.
 - [misread-input](misread-input.md): YAML, URL parameters and CSV cells that were read as something else.
+- [archive-with-later-lines](archive-with-later-lines.md): the lease passed the last lines of an archive.
+- [binary-body-drops-its-rest](binary-body-drops-its-rest.md): a binary body's second batch was passed over.
+- [fields-lines-confused](fields-lines-confused.md): logs with as many columns shared one header.
+- [half-closed-senders](half-closed-senders.md): senders that had closed their side lost or doubled batches.
+- [headers-of-other-files](headers-of-other-files.md): lines were read by another file's header.
+- [lagging-node-drops-added-field](lagging-node-drops-added-field.md): a lagging follower dropped an added field.
+- [lines-in-no-file](lines-in-no-file.md): lines that are in no file.
+- [mended-format-hides-lost-state](mended-format-hides-lost-state.md): a mended format hid a lost state.
+- [mended-tabs-layout-is-ignored](mended-tabs-layout-is-ignored.md): a mended layout did not apply to kept lines.
+- [mixed-releases-lose-sites](mixed-releases-lose-sites.md): sites went missing during the upgrade from ace37b75.
+- [new-site-drops-added-fields](new-site-drops-added-fields.md): a new site dropped the added fields of its first batch.
+- [nginx-list-shifts-fields](nginx-list-shifts-fields.md): an nginx list shifted fields.
+- [objects-without-line-feeds](objects-without-line-feeds.md): JSON objects without line feeds were refused.
+- [one-way-cut-makes-late](one-way-cut-makes-late.md): a follower that could not call its leader made records late.
+- [other-mapping-taken-for-retry](other-mapping-taken-for-retry.md): a batch under another mapping was dropped as a retry.
+- [otlp-drops-values](otlp-drops-values.md): OTLP dropped booleans, arrays and empty values.
+- [prefixed-requests-are-skipped](prefixed-requests-are-skipped.md): requests behind an agent's prefix were taken for messages.
+- [record-producer-stuck-on-own-batch](record-producer-stuck-on-own-batch.md): the Java producer was stuck on its own saved batch.
+- [record-time-member](record-time-member.md): the connectors read another time than the site.
+- [refused-batch-moves-lease](refused-batch-moves-lease.md): a batch that got 400 moved the lease.
+- [repeated-hour-is-misread](repeated-hour-is-misread.md): autumn's repeated hour was an hour too old.
+- [retirement-doubles-lines](retirement-doubles-lines.md): retiring a site counted lines twice.
+- [retry-doubles-after-long-outage](retry-doubles-after-long-outage.md): a retry counted twice after an outage of over ten minutes.
+- [reused-name-gets-no-lease](reused-name-gets-no-lease.md): a reused name got no lease.
+- [second-failure-makes-late](second-failure-makes-late.md): a second failure of one second made a record late.
+- [server-messages-hold-finals](server-messages-hold-finals.md): a server's own message held a site's finals.
+- [shipper-lease-passes-files](shipper-lease-passes-files.md): the shipper's lease passed unread files.
+- [shipper-misses-named-files](shipper-misses-named-files.md): files with unusual names were never sent.
+- [shipper-out-of-memory](shipper-out-of-memory.md): many logs, or a nightly gzip, stopped the shipper.
+- [short-link-outage-doubles-retry](short-link-outage-doubles-retry.md): a retry counted twice after a link broke for 2 s.
 
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
@@ -238,6 +284,9 @@ Older entries use [older names of classes](class-names.md).
 - [straddling-window-expires](straddling-window-expires.md): a window that began before its site turned 410.
 - [time-back-forgets-windows](time-back-forgets-windows.md): a time that went back made a hub take open windows for final.
 - [two-clocks-delete-finals](two-clocks-delete-finals.md): two wrong clocks deleted a hub's finals.
+- [held-seal-vouches-for-slow-hub](held-seal-vouches-for-slow-hub.md): a held seal vouched for a hub's slow clock.
+- [outdated-retention](outdated-retention.md): a restored hub expired finals by an old retention.
+- [slow-clock-makes-backlog-late](slow-clock-makes-backlog-late.md): the seal leapt over a backlog when the time was known again.
 
 **Bugs in what a hub answers, and in the fleet**
 - [absent-hub-hides-missed-finals](absent-hub-hides-missed-finals.md): a hub that had been long away did not say that it lacked finals.
@@ -300,6 +349,23 @@ Older entries use [older names of classes](class-names.md).
 - [answers-that-fell-at-one-hub](answers-that-fell-at-one-hub.md): two open answers that fell at one hub.
 - [causes-of-failing-seeds](causes-of-failing-seeds.md): the failing seeds, sorted by cause.
 - [refusal-during-a-vote](refusal-during-a-vote.md): an edit was called refused, and took effect later.
+- [added-site-misses-write-off](added-site-misses-write-off.md): an added site never heard of its write-off.
+- [confirmed-edit-is-undone](confirmed-edit-is-undone.md): a confirmed `apply site` was undone by an earlier one.
+- [delete-by-name](delete-by-name.md): a DELETE by name hit another query.
+- [denied-query-returns](denied-query-returns.md): a query came back after its DELETE had got 404.
+- [finals-that-can-differ](finals-that-can-differ.md): the known cases in which finals can differ, once more.
+- [first-queries-hang-hub](first-queries-hang-hub.md): a hub's first queries could hang it for good.
+- [lookup-change-is-undone](lookup-change-is-undone.md): an absent site undid an acknowledged change of a lookup.
+- [lookup-cleared-under-query](lookup-cleared-under-query.md): the hubs cleared away a lookup's version that a query needed.
+- [old-disk-changes-final](old-disk-changes-final.md): a hub on its old folder changed a final.
+- [query-takes-replaced-lookup](query-takes-replaced-lookup.md): a new query took a lookup that had been replaced.
+- [question-lacks-every-site](question-lacks-every-site.md): a question with a short timeout lacked every site.
+- [readded-hub-discards-only-copy](readded-hub-discards-only-copy.md): a hub that was added again discarded the only copy of a final.
+- [readded-hub-reopens-finals](readded-hub-reopens-finals.md): a hub that was added again gave open answers for finals.
+- [retired-while-cut-off](retired-while-cut-off.md): a site that was retired while cut off went on confirming records.
+- [stale-apply-undoes-region](stale-apply-undoes-region.md): an outdated file undid a change of region.
+- [stale-schema-erases-roll-up](stale-schema-erases-roll-up.md): an outdated file erased a dimension from the roll-up.
+- [unlisted-site-gives-receipts](unlisted-site-gives-receipts.md): a site that the fleet lacked confirmed records.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
@@ -342,6 +408,56 @@ Older entries use [older names of classes](class-names.md).
 - [new-leader-in-flood](new-leader-in-flood.md): answers were late when a leader died just after a flooded window.
 - [watch-overflows](watch-overflows.md): a flooded listing stayed wide, and was held until it was 13.5 s stale.
 - [fresh-in-a-flood](fresh-in-a-flood.md): why flooded answers were over 12 s stale.
+- [flat-flood](flat-flood.md): a flood alone made small queries stale.
+- [route-stalls-each-minute](route-stalls-each-minute.md): a half-broken route stalled a site each minute.
+
+**Bugs in SQL, lookups and the PostgreSQL port**
+- [answers-table-hides-missing-site](answers-table-hides-missing-site.md): `answers.NAME` hid what its windows lacked.
+- [array-parameter-changes-meaning](array-parameter-changes-meaning.md): an array lost its cast, and an empty one dropped nulls.
+- [failing-constant-is-null](failing-constant-is-null.md): two regressions from the guard around `try`.
+- [fraction-parameter-is-rounded](fraction-parameter-is-rounded.md): a fraction in a parameter was rounded.
+- [lookup-drops-leading-space](lookup-drops-leading-space.md): a lookup lost the space at the start of a line.
+- [numeric-parameter-overflows](numeric-parameter-overflows.md): a numeric parameter overflowed.
+- [other-refresh-blurs-query](other-refresh-blurs-query.md): another query's `refresh` made open answers inexact.
+- [parameters-differ-from-postgres](parameters-differ-from-postgres.md): more parameters that meant something else than in PostgreSQL.
+- [pause-suspends-outer-sql](pause-suspends-outer-sql.md): a paused hub took its outer SQL for too costly.
+- [prepared-fails-at-fifth-run](prepared-fails-at-fifth-run.md): a prepared statement failed or lost digits at its fifth run.
+- [rewrites-of-other-forms](rewrites-of-other-forms.md): rewrites that took one form of SQL for another.
+- [roll-up-counts-values](roll-up-counts-values.md): `count(bytes)` was 410 once the records had expired.
+- [roll-up-refuses-case](roll-up-refuses-case.md): the roll-up refused a sum of CASE.
+- [stand-in-taken-for-answer](stand-in-taken-for-answer.md): a stand-in was taken for an answer.
+- [write-off-mixes-reads](write-off-mixes-reads.md): a write-off between the finals of two parts.
+
+**Bugs in alerts**
+- [ended-incident-pages-again](ended-incident-pages-again.md): an incident that was over paged again.
+- [for-outlasts-clean-windows](for-outlasts-clean-windows.md): a rule paged for good, though no final had its row.
+- [hubs-apart-end-live-page](hubs-apart-end-live-page.md): hubs that were apart ended a live page.
+- [late-windows-restart-for](late-windows-restart-for.md): an incident never paged if its site was cut off.
+- [refused-end-is-never-sent-again](refused-end-is-never-sent-again.md): an end that got a 400 was never sent again.
+- [returning-hub-ends-live-page](returning-hub-ends-live-page.md): a returning hub ended a live page.
+- [rule-added-in-outage](rule-added-in-outage.md): a rule with two reads never fired if it was added while a site was down.
+- [rule-merges-its-groups](rule-merges-its-groups.md): keys were told by their names.
+- [rule-true-of-no-records](rule-true-of-no-records.md): a rule fired at the start of each window.
+- [shipper-restart-forgets-fields](shipper-restart-forgets-fields.md): a restart forgot a header whose file was gone.
+- [sliding-rules](sliding-rules.md): two slips with sliding rules.
+
+**Bugs in the Kafka consumer**
+- [kafka-backlog-fills-heap](kafka-backlog-fills-heap.md): a compressed backlog filled a member's heap.
+- [kafka-clock-step](kafka-clock-step.md): a member's clock that was set right moved its lease.
+- [kafka-deposed-leader](kafka-deposed-leader.md): a replaced Kafka leader moved the lease.
+- [kafka-group-deleted](kafka-group-deleted.md): a deleted group lost a quiet partition's records, and rejected ones.
+- [kafka-headers-too-long](kafka-headers-too-long.md): long headers would have stopped a Kafka member for good.
+- [kafka-move-leaves-leases](kafka-move-leaves-leases.md): a move to another site left leases behind.
+- [kafka-new-format-loses-rejected](kafka-new-format-loses-rejected.md): a rolling restart with a new format lost rejected records.
+- [kafka-no-lease-after-once](kafka-no-lease-after-once.md): a member had no lease after a run with `--once`.
+- [kafka-open-transaction](kafka-open-transaction.md): an open transaction made finals wrong, and `--once` ended early.
+- [kafka-rejected-lose-fields](kafka-rejected-lose-fields.md): rejected records lost their `#Fields` line.
+- [kafka-rejected-times-move-lease](kafka-rejected-times-move-lease.md): one server's clock moved a partition's lease.
+- [kafka-rejected-topic-stops-all](kafka-rejected-topic-stops-all.md): a bad record that could not be kept stopped the reading.
+- [kafka-restart-forgets-fields](kafka-restart-forgets-fields.md): a restart forgot a partition's `#Fields` line.
+- [kafka-reused-offsets-skipped](kafka-reused-offsets-skipped.md): offsets that Kafka gave out again were skipped.
+- [kafka-topic-made-anew](kafka-topic-made-anew.md): a topic that was made anew lost its first records.
+- [kafka-upgrade-strands-partition](kafka-upgrade-strands-partition.md): after an upgrade, neither release would finish a batch.
 
 **Bugs of security**
 - [false-claims](false-claims.md): one site could move a hub's time.
@@ -352,6 +468,18 @@ Older entries use [older names of classes](class-names.md).
 - [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
 - [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
 - [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key could fill a hub's small disk.
+- [cursor-of-another-token](cursor-of-another-token.md): a customer could read through an operator's cursor.
+- [customer-cannot-page](customer-cannot-page.md): a token with a condition got no second page.
+- [deep-sql-overflows-stack](deep-sql-overflows-stack.md): deep SQL overflowed a site node's stack.
+- [init-forgets-revocations](init-forgets-revocations.md): `init` forgot the revocations.
+- [nested-nullif-stops-node](nested-nullif-stops-node.md): one question with nested `nullif` stopped a node.
+- [one-token-takes-exports](one-token-takes-exports.md): one token took all of a site's exports.
+- [one-token-takes-postgres-port](one-token-takes-postgres-port.md): one token took every PostgreSQL session, and kept them when it was revoked.
+- [question-counts-twice](question-counts-twice.md): a question counted twice against its quota.
+- [revoked-token-keeps-exporting](revoked-token-keeps-exporting.md): a revoked token went on reading its export.
+- [slow-queries-hold-up-pages](slow-queries-hold-up-pages.md): one customer's slow standing queries made pages late.
+- [slow-questions-keep-others-out](slow-questions-keep-others-out.md): one customer's slow questions kept the operator out.
+- [stale-file-retires-authority](stale-file-retires-authority.md): replacing the authority locked out a site that the file lacked.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.
@@ -372,3 +500,10 @@ Older entries use [older names of classes](class-names.md).
 - [stream-shows-earlier-windows](stream-shows-earlier-windows.md): a resumed stream showed an open revision after the final.
 - [watch-skips-finals](watch-skips-finals.md): `query watch` skipped finals when it changed hub.
 - [watch-stops-at-gone-window](watch-stops-at-gone-window.md): `query watch` and `export` stopped at a window that was gone.
+- [console-drops-filters](console-drops-filters.md): an alert's records were shown without its filters.
+- [console-loses-choices](console-loses-choices.md): the console lost what was typed or chosen.
+- [console-misstates-span](console-misstates-span.md): the console gave two questions the wrong span.
+- [console-shows-part-as-whole](console-shows-part-as-whole.md): the console showed a part of an answer as the whole.
+- [folder-walk-meets-draft](folder-walk-meets-draft.md): a test failed when a draft was renamed.
+- [parquet-archive-stops-at-quiet-minute](parquet-archive-stops-at-quiet-minute.md): a repeated Parquet export stopped for good at a quiet minute.
+- [search-misses-round-number](search-misses-round-number.md): a search missed a whole number that was a double.
