@@ -63,7 +63,7 @@ public final class Shipper implements Closeable {
         rejected = new RejectedLineStore(options.state(), checkpoint);
         rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = rejectedLines.holdsLease();
-        logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations(), checkpoint.headersByLog());
+        logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations(), checkpoint.storedHeaders());
         assembler = new BatchAssembler(logs::readerOf, sending.oldLines(), checkpoint.acceptance());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));

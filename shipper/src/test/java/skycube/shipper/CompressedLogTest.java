@@ -148,7 +148,7 @@ class CompressedLogTest extends ShippingFixture {
     private LogFollower followerFromState() throws IOException {
         ShipperCheckpoint stored = ShipperCheckpoint.load(state).orElseThrow();
         var options = new FollowOptions(arguments, state, cluster, format, fromEnd, whenUnsure);
-        return new LogFollower(options, stored.progress(), stored.locations(), stored.headersByLog());
+        return new LogFollower(options, stored.progress(), stored.locations(), stored.storedHeaders());
     }
 
     private void flush(int bytes, Compression compression) throws IOException {

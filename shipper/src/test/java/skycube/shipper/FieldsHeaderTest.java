@@ -61,6 +61,30 @@ class FieldsHeaderTest extends ShippingFixture {
     }
 
     @Test
+    void aLateLineInAnOlderFileNeitherTakesNorUndoesANewerHeader() throws Exception {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        Files.writeString(
+                log,
+                "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n2027-01-04\t17:00:00\t200\t512\ta.b\t/0\n");
+        ship();
+        Files.delete(log);
+        Files.writeString(log, "2027-01-04\t17:00:01\t200\t512\ta.b\t/1\n");
+        ship();
+        Files.move(log, rotated(1));
+        Files.writeString(
+                log,
+                "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem\n2027-01-04\t17:00:02\t512\t200\ta.b\t/2\n");
+        ship();
+        Files.writeString(rotated(1), "2027-01-04\t17:00:02\t200\t512\ta.b\t/3\n", APPEND);
+        ship();
+        Files.delete(log);
+        Files.writeString(log, "2027-01-04\t17:00:04\t512\t200\ta.b\t/4\n");
+        ship();
+
+        assertThat(site.records()).hasSize(5).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
+    }
+
+    @Test
     void keptLinesWithoutAHeaderAreReadByTheMendedLayout() throws Exception {
         Files.writeString(log, "2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n");
         for (String names : List.of("x-host-header sc-bytes sc-status", "sc-status sc-bytes x-host-header")) {

@@ -1,14 +1,20 @@
 package skycube.shipper.follow;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.progress.FileProgress;
+import skycube.shipper.progress.ProgressTable;
 
 /**
  * Puts the {@code #Fields} lines that hold in a file before each run of its lines. The run then means the same whenever it
@@ -20,10 +26,15 @@ final class FileHeaders {
     private record Known(long offset, LineFormat reader) {}
 
     private final LineFormat format;
+    private final ProgressTable table;
+    private final List<Path> logs;
     private final Map<FileProgress, Known> byText = new WeakHashMap<>();
 
-    /** A file that begins without a header goes on from its log's last one. */
-    private final Map<String, List<String>> byLog;
+    /**
+     * Each log's last headers, by its path. A file that begins without a header goes on from those, and they are then stored
+     * under its text's key too.
+     */
+    private final Map<String, List<String>> stored;
 
     /** Each log's headers at the start: those that were stored, or else those at the beginnings of all its files. */
     private final Map<String, List<String>> foundByLog = new HashMap<>();
@@ -36,21 +47,24 @@ final class FileHeaders {
 
     private final Map<String, LineFormat> sendersByLog = new HashMap<>();
 
-    /** @param byLog the last headers of each log, which this keeps up to date */
-    FileHeaders(LineFormat format, Map<String, List<String>> byLog) {
+    /** @param stored the checkpoint's headers, which this keeps up to date */
+    FileHeaders(LineFormat format, ProgressTable table, List<Path> logs, Map<String, List<String>> stored) {
         this.format = format;
-        this.byLog = byLog;
+        this.table = table;
+        this.logs = logs;
+        this.stored = stored;
     }
 
     /** @param files each log's in the order of their age */
     void readBeginnings(List<LogFile> files) throws IOException {
-        byLog.values()
+        stored.values()
                 .removeIf(
                         ofOtherFormat -> !format.after(ofOtherFormat).headers().equals(ofOtherFormat));
-        foundByLog.putAll(byLog);
+        forgetUnused();
+        foundByLog.putAll(stored);
         for (LogFile file : files) {
             String log = file.listed().log().toString();
-            if (!format.headers().isEmpty() && !byLog.containsKey(log)) {
+            if (!format.headers().isEmpty() && !stored.containsKey(log)) {
                 LineFormat reader = readerFor(log);
                 foundBefore.put(file, reader.headers());
                 search(file, BEGINNING_BYTES, reader);
@@ -83,8 +97,17 @@ final class FileHeaders {
         }
         String log = part.file().listed().log().toString();
         LineFormat reader = readerAt(part, log);
+        List<String> before = reader.headers();
         byte[] lines = reader.withHeadersBefore(part.lines());
-        byLog.put(log, reader.headers());
+        boolean hasHeader = LineFormat.mayBeHeader(part.lines());
+        if (part.offset() == 0 && !hasHeader) {
+            forgetUnused();
+            stored.put(keyOf(part.text()), before);
+        }
+        // A late line in an older file says nothing about the next file.
+        if (hasHeader || part.file().isLog() || !stored.containsKey(log)) {
+            stored.put(log, reader.headers());
+        }
         byText.put(part.text(), new Known(part.offset() + part.lines().length, reader));
         return lines;
     }
@@ -94,10 +117,23 @@ final class FileHeaders {
         if (byText.get(part.text()) instanceof Known known && known.offset == part.offset()) {
             return known.reader;
         }
-        LineFormat reader = format.after(byLog.getOrDefault(
-                log, foundBefore.getOrDefault(part.file(), readerFor(log).headers())));
+        List<String> ofLog = stored.getOrDefault(
+                log, foundBefore.getOrDefault(part.file(), readerFor(log).headers()));
+        LineFormat reader = format.after(stored.getOrDefault(keyOf(part.text()), ofLog));
         search(part.file(), part.offset(), reader);
         return reader;
+    }
+
+    private void forgetUnused() {
+        Set<String> used = Stream.concat(
+                        logs.stream().map(Path::toString),
+                        table.texts().stream().map(FileHeaders::keyOf))
+                .collect(toSet());
+        stored.keySet().retainAll(used);
+    }
+
+    private static String keyOf(FileProgress text) {
+        return Long.toString(text.key());
     }
 
     private static void search(LogFile file, long end, LineFormat reader) throws IOException {

@@ -69,7 +69,7 @@ public final class LogFollower implements Closeable {
             FollowOptions options,
             ProgressTable progress,
             LogLocations locations,
-            Map<String, List<String>> headersByLog)
+            Map<String, List<String>> storedHeaders)
             throws IOException {
         this.options = options;
         this.progress = progress;
@@ -77,7 +77,6 @@ public final class LogFollower implements Closeable {
         logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
         earlierLogs = Set.copyOf(locations.logs().keySet());
         locations.logs().keySet().retainAll(logs);
-        headersByLog.keySet().removeIf(log -> !logs.contains(Path.of(log)));
         for (var log : locations.logs().entrySet()) {
             MissedSymlinkTargetFinder.addTo(log.getValue(), log.getKey(), options.whenUnsure());
         }
@@ -87,7 +86,7 @@ public final class LogFollower implements Closeable {
         oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
         missingLines = new MissingLinesReporter(progress);
         newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
-        headers = new FileHeaders(options.format(), headersByLog);
+        headers = new FileHeaders(options.format(), progress, logs, storedHeaders);
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);

@@ -31,7 +31,7 @@ import skycube.shipper.refusal.ShipperStopException;
  * since 4         the backlog's start and end
  * since 5         the body's lines, whether a batch was ever made, standings, route, the lease's nodes, cuts
  * since 6         the standings end with the time of the newest line that the lease waits for
- * optional        each log's headers. Release 0.2.0 neither writes nor reads them
+ * optional        the stored headers. Release 0.2.0 neither writes nor reads them
  * </pre>
  */
 public final class ShipperCheckpoint {
@@ -45,7 +45,7 @@ public final class ShipperCheckpoint {
     private final LogAcceptanceStates acceptance = new LogAcceptanceStates();
     private final List<Long> marksToAsk = new ArrayList<>();
     private final Map<String, Long> cuts = new TreeMap<>();
-    private final Map<String, List<String>> headersByLog = new TreeMap<>();
+    private final Map<String, List<String>> storedHeaders = new TreeMap<>();
 
     private long sequence;
     private String site = Batch.NO_SITE;
@@ -138,9 +138,9 @@ public final class ShipperCheckpoint {
         return locations;
     }
 
-    /** The {@code #Fields} lines that hold at the end of what was read. Their file may be long gone. */
-    public Map<String, List<String>> headersByLog() {
-        return headersByLog;
+    /** The {@code #Fields} lines that logs and files go by. The file that had them may be long gone. */
+    public Map<String, List<String>> storedHeaders() {
+        return storedHeaders;
     }
 
     public ReadAheadSpoolFile spoolFile() {
@@ -214,7 +214,7 @@ public final class ShipperCheckpoint {
         acceptance.write(out);
         out.text(route).list(leaseNodes, node -> out.text(node.toString()));
         out.list(cuts.entrySet(), cut -> out.text(cut.getKey()).varint(cut.getValue()));
-        return out.list(headersByLog.entrySet(), log -> out.text(log.getKey()).list(log.getValue(), out::text))
+        return out.list(storedHeaders.entrySet(), log -> out.text(log.getKey()).list(log.getValue(), out::text))
                 .toArray();
     }
 
@@ -259,7 +259,7 @@ public final class ShipperCheckpoint {
             cuts.put(in.text(), in.varint());
         }
         for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) {
-            headersByLog.put(in.text(), in.list(in::text));
+            storedHeaders.put(in.text(), in.list(in::text));
         }
     }
 
