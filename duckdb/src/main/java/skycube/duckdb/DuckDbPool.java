@@ -50,10 +50,17 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     /** About what a start takes. A session that has waited so long has a child started in any case. */
     private static final Duration START_TIME = Duration.ofSeconds(1);
 
+    /** The syntax trees of the largest statement take about a fifth of this. */
+    private static final long HEAP_BYTES_PER_LARGE_STATEMENT = 384 << 20;
+
+    /** The owner of the node's own sessions. */
+    private static final String NODE = "";
+
     private record Idle(ChildProcess child, long sinceNanos) {}
 
     private final Limits limits;
     private final SharedCapacity shares;
+    private final SharedCapacity largeStatements;
     /** One for each child that is neither running nor starting. */
     private final Semaphore unstarted;
     /** The most recently used is first, so that the others can grow old. */
@@ -68,6 +75,12 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     private volatile boolean isClosed;
 
     public DuckDbPool(Limits limits) {
+        this(limits, Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LARGE_STATEMENT));
+    }
+
+    /** @param largeStatements how many sessions may {@linkplain DuckDbSession#awaitRoomForLargeStatement work on one} at once */
+    public DuckDbPool(Limits limits, long largeStatements) {
+        this.largeStatements = new SharedCapacity(largeStatements);
         this.limits = limits;
         shares = new SharedCapacity(limits.children());
         unstarted = new Semaphore(limits.children());
@@ -76,7 +89,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     /** For the node's own work, which counts against no owner's share. */
     @Override
     public DuckDbSession open(long timeoutMillis, BooleanSupplier isAbandoned) throws InterruptedException {
-        return open(System.nanoTime(), timeoutMillis, isAbandoned, () -> {});
+        return open(NODE, System.nanoTime(), timeoutMillis, isAbandoned, () -> {});
     }
 
     /** Opens sessions for the owner of a token. One beyond the owner's {@link SharedCapacity share} of the children waits. */
@@ -89,7 +102,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
                         "this token's share of the " + limits.children() + " processes that run SQL is busy");
             }
             try {
-                return open(began, timeoutMillis, isAbandoned, () -> shares.giveBack(owner, 1));
+                return open(owner, began, timeoutMillis, isAbandoned, () -> shares.giveBack(owner, 1));
             } catch (InterruptedException | RuntimeException e) {
                 shares.giveBack(owner, 1);
                 throw e;
@@ -97,7 +110,8 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
         };
     }
 
-    private DuckDbSession open(long began, long timeoutMillis, BooleanSupplier isAbandoned, Runnable afterClose)
+    private DuckDbSession open(
+            String owner, long began, long timeoutMillis, BooleanSupplier isAbandoned, Runnable afterClose)
             throws InterruptedException {
         ChildProcess child = null;
         if (queue.tryLock(
@@ -111,7 +125,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
         if (child == null) {
             throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
         }
-        return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned, afterClose);
+        return new DuckDbSession(this, owner, child, limits, timeoutMillis, isAbandoned, afterClose);
     }
 
     /** Starts the first child in the background, unless there is one. */
@@ -131,6 +145,10 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
         while (idleCount.tryAcquire()) {
             discard(idle.removeFirst().child());
         }
+    }
+
+    SharedCapacity largeStatements() {
+        return largeStatements;
     }
 
     void giveBack(ChildProcess child) {

@@ -3,6 +3,7 @@ package skycube.duckdb;
 import static java.util.stream.Collectors.joining;
 import static skycube.duckdb.DuckDbException.Kind.TOO_LARGE;
 import static skycube.duckdb.DuckDbException.Kind.TOO_SLOW;
+import static skycube.duckdb.DuckDbException.Kind.UNAVAILABLE;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class DuckDbSession implements AutoCloseable {
     }
 
     private final DuckDbPool pool;
+    private final String owner;
     private final ChildProcess child;
     private final DuckDbPool.Limits limits;
     private final long timeoutMillis;
@@ -47,9 +49,12 @@ public final class DuckDbSession implements AutoCloseable {
     private final List<String> cleanUp = new ArrayList<>();
     private final Set<String> tables = new LinkedHashSet<>();
     private boolean isChildSpoilt;
+    private boolean hasRoomForLargeStatement;
+    private volatile boolean isAwaitingRoom;
 
     DuckDbSession(
             DuckDbPool pool,
+            String owner,
             ChildProcess child,
             DuckDbPool.Limits limits,
             long timeoutMillis,
@@ -57,10 +62,33 @@ public final class DuckDbSession implements AutoCloseable {
             Runnable afterClose) {
         this.afterClose = afterClose;
         this.pool = pool;
+        this.owner = owner;
         this.child = child;
         this.limits = limits;
         this.timeoutMillis = timeoutMillis;
         Thread.startVirtualThread(() -> watch(isAbandoned));
+    }
+
+    /**
+     * To be called before a statement takes tens of megabytes of this process's heap. Only a few of a pool's sessions have such room at
+     * once, each until it is closed. The wait may last as long as the session's time limit, and does not count against that.
+     */
+    public void awaitRoomForLargeStatement() {
+        if (hasRoomForLargeStatement) {
+            return;
+        }
+        isAwaitingRoom = true;
+        try {
+            hasRoomForLargeStatement = pool.largeStatements().awaitPlace(owner, timeoutMillis, isDecided::get);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            isAwaitingRoom = false;
+        }
+        if (!hasRoomForLargeStatement) {
+            throw new DuckDbException(
+                    UNAVAILABLE, "the node's heap has no room for another statement as large as this");
+        }
     }
 
     public void load(Table table) {
@@ -135,6 +163,9 @@ public final class DuckDbSession implements AutoCloseable {
             pool.discard(child);
         }
         closed.countDown();
+        if (hasRoomForLargeStatement) {
+            pool.largeStatements().giveBack(owner, 1);
+        }
         afterClose.run();
     }
 
@@ -231,8 +262,11 @@ public final class DuckDbSession implements AutoCloseable {
     private void watch(BooleanSupplier isAbandoned) {
         var running = new RunningTime(System::nanoTime);
         try {
-            while (!closed.await(WATCH_MILLIS, TimeUnit.MILLISECONDS)) {
-                boolean isOver = running.millis() > timeoutMillis || isAbandoned.getAsBoolean();
+            for (long last = 0, worked = 0; !closed.await(WATCH_MILLIS, TimeUnit.MILLISECONDS); ) {
+                long now = running.millis();
+                worked += isAwaitingRoom ? 0 : now - last;
+                last = now;
+                boolean isOver = worked > timeoutMillis || isAbandoned.getAsBoolean();
                 if (isOver && isDecided.compareAndSet(false, true)) {
                     child.kill();
                 }

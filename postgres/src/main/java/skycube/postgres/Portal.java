@@ -42,8 +42,8 @@ final class Portal implements AutoCloseable {
         this.prepared = prepared;
         this.fields = prepared == null ? null : prepared.described;
         this.runner = runner;
-        this.memory = budget.newShare();
-        memory.add(TOKEN_BYTES * statement.tokens().size() + statement.text().length());
+        this.memory = budget.reserve(
+                TOKEN_BYTES * statement.tokens().size() + statement.text().length());
     }
 
     void describe(ReplyWriter out) throws IOException, InterruptedException {
@@ -71,7 +71,7 @@ final class Portal implements AutoCloseable {
 
     @Override
     public void close() {
-        memory.release();
+        memory.close();
     }
 
     private void send(StatementResult.Rows result, long maxRows, ReplyWriter out) throws IOException {

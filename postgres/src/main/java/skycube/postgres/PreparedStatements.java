@@ -44,6 +44,10 @@ final class PreparedStatements {
             this.types = typesOf(statement());
         }
 
+        String sql() {
+            return parse.sql();
+        }
+
         /** The oid of each parameter's type, or 0 where it is open. */
         List<Integer> types() {
             return types;

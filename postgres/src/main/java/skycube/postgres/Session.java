@@ -75,7 +75,7 @@ final class Session implements AutoCloseable {
     }
 
     private void serve(Request request) throws IOException, InterruptedException {
-        try {
+        try (var _ = budget.reserve(memoryBytesOf(request))) {
             handle(request);
         } catch (PostgresError e) {
             if (e.state() == SqlState.INVALID_AUTHORIZATION) {
@@ -89,6 +89,24 @@ final class Session implements AutoCloseable {
                 || (request instanceof Request.Unusable unusable && unusable.isQuery())) {
             ready();
         }
+    }
+
+    private long memoryBytesOf(Request request) {
+        return switch (request) {
+            case Request.Query(String sql) -> StatementMemory.bytesOf(sql, List.of());
+            case Request.Parse parse -> StatementMemory.bytesOf(parse.sql(), List.of());
+            case Request.Bind bind ->
+                StatementMemory.bytesOf(prepared.get(bind.statement()).sql(), bind.values());
+            case Request.Describe(boolean isPortal, String name)
+            when !isPortal -> StatementMemory.bytesOf(prepared.get(name).sql(), List.of());
+            case Request.Describe _,
+                    Request.Execute _,
+                    Request.Close _,
+                    Request.Flush _,
+                    Request.Sync _,
+                    Request.Terminate _,
+                    Request.Unusable _ -> 0;
+        };
     }
 
     private void handle(Request request) throws IOException, InterruptedException {
@@ -155,11 +173,13 @@ final class Session implements AutoCloseable {
     private void describe(String name) throws IOException, InterruptedException {
         PreparedStatements.Prepared statement = prepared.get(name);
         upcoming = connection.next();
-        Optional<ParameterFiller.Values> given =
-                upcoming instanceof Request.Bind bind && bind.statement().equals(name)
-                        ? Optional.of(statement.valuesOf(bind))
-                        : Optional.empty();
-        fixColumns(statement, given);
+        if (upcoming instanceof Request.Bind bind && bind.statement().equals(name)) {
+            try (var _ = budget.reserve(memoryBytesOf(bind) - StatementMemory.bytesOf(statement.sql(), List.of()))) {
+                fixColumns(statement, Optional.of(statement.valuesOf(bind)));
+            }
+        } else {
+            fixColumns(statement, Optional.empty());
+        }
         out.parameterTypes(statement.types().stream()
                 .map(oid -> oid == 0 ? PgType.TEXT.oid() : oid)
                 .toList());

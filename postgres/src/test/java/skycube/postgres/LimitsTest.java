@@ -117,6 +117,23 @@ class LimitsTest {
     }
 
     @Test
+    void aLargeStatementNeedsRoomBeforeItIsReadAndGivesItBack() throws IOException {
+        byte[] large = message('P', "", "SELECT $1" + ", $1".repeat(15_000), NONE);
+        try (var port = new Port(new EchoDatabase(), new Limits(9, 9, 45_000_000));
+                var holder = RawClient.loggedIn(port);
+                var other = RawClient.loggedIn(port)) {
+            ask(holder, message('Q', "BEGIN"));
+            ask(holder, portal("a", "many"), message('E', "a", 1), SYNC);
+
+            assertThat(ask(other, large, SYNC)).isEqualTo("E(53000)Z");
+            ask(holder, message('Q', "COMMIT"));
+            for (int run = 0; run < 9; run++) {
+                assertThat(ask(other, large, SYNC)).isEqualTo("1Z");
+            }
+        }
+    }
+
+    @Test
     void whatOneSessionMayHoldAndSendIsBounded() throws IOException {
         try (var port = new Port(new EchoDatabase(), Port.ROOMY);
                 var client = RawClient.loggedIn(port);

@@ -38,6 +38,9 @@ public final class DuckDbSyntaxService {
     /** For all of one query's expressions together. It keeps the trees and their copies to some tens of megabytes. */
     private static final int MAX_SPELLED_OUT_BYTES = 18 << 20;
 
+    /** A list of about 2,500 values has this size, as a tree or as JSON. With its copies it takes some 7 MB (journal/large-statements-fill-heap.md). */
+    private static final int LARGE_BYTES = 512 << 10;
+
     private static final int MAX_CACHED_CHARACTERS = 8_000;
 
     /** A template can hold a type as the user wrote it, so they are weighed by their texts. */
@@ -69,7 +72,9 @@ public final class DuckDbSyntaxService {
     public JsonNode parse(String sql) {
         JsonNode reply;
         try {
-            reply = JSON.readTree(text("json_serialize_sql(" + Quoting.literal(sql) + ")"));
+            String json = text("json_serialize_sql(" + Quoting.literal(sql) + ")");
+            awaitRoomFor(json.length());
+            reply = JSON.readTree(json);
         } catch (JsonProcessingException _) {
             throw new UnsupportedQueryException(
                     0, "the query is nested too deeply, or holds a number that is too large");
@@ -111,6 +116,7 @@ public final class DuckDbSyntaxService {
      */
     public JsonNode counted(JsonNode expression) {
         bytesLeft -= Trees.sizeOf(expression, bytesLeft);
+        awaitRoomFor(MAX_SPELLED_OUT_BYTES - bytesLeft);
         return ofBoundedSize(expression);
     }
 
@@ -119,7 +125,8 @@ public final class DuckDbSyntaxService {
     }
 
     public String print(JsonNode query) {
-        String tree = rewrite(ofBoundedSize(query), this::printable).toString();
+        awaitRoomFor(Trees.sizeOf(ofBoundedSize(query), MAX_SPELLED_OUT_BYTES));
+        String tree = rewrite(query, this::printable).toString();
         return text("json_deserialize_sql(" + Quoting.literal("{\"statements\":[{\"node\":" + tree + "}]}") + ")");
     }
 
@@ -173,6 +180,12 @@ public final class DuckDbSyntaxService {
                 throw e;
             }
             return Optional.of(String.valueOf(e.getMessage()).strip());
+        }
+    }
+
+    private void awaitRoomFor(int treeBytes) {
+        if (treeBytes > LARGE_BYTES) {
+            session.awaitRoomForLargeStatement();
         }
     }
 
