@@ -37,7 +37,7 @@ In any other order a row is sure only if the part has no more groups than the LI
 ## What remains
 
 A row stays `_maybe` under any other LIMIT that the hub applies, and under DISTINCT or a test of a rank. To settle it, the hub must count the groups that may come before it,
-and it knows nothing of the unlisted ones. For that reason a mean over a subquery's rows has no bounds either.
+and it knows nothing of the unlisted ones. For that reason a mean over a subquery's rows has bounds only while none is unlisted.
 
 ## Cost
 

@@ -32,7 +32,7 @@ class SureRowsTest {
             FROM (SELECT 'hits' AS k, count(*) AS n FROM requests UNION ALL SELECT 'domains', count(DISTINCT domain) FROM requests) WHERE n > %d
             SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n > %d UNION ALL BY NAME SELECT count(*) AS n, site FROM requests GROUP BY site
             FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 4) WHERE domain LIKE '%%com' AND n > %d
-            SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC LIMIT 1000
+            SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC, 1 LIMIT 1000
                 SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC, 1 LIMIT 6
                 SELECT domain, count(*) AS n, count(DISTINCT bytes) FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC, 1 LIMIT 2
                 SELECT domain, count(*) AS n, count(DISTINCT bytes) FROM requests GROUP BY 1 HAVING countif(status < 500) < (0.9 - %d / 200) * n
@@ -41,6 +41,8 @@ class SureRowsTest {
                 SELECT status, median(latency_us) AS n FROM requests JOIN meanings USING (status) GROUP BY 1 HAVING n > 12 * %d * max(length(meaning))
                 SELECT status, median(latency_us) AS n FROM requests GROUP BY 1 HAVING sqrt(abs(sin(status) - n)) > 1.3 * %d
                 SELECT site, median(latency_us) AS n FROM requests GROUP BY ROLLUP (site) HAVING n > 50 * %d
+                SELECT avg(p) AS n FROM (SELECT site, quantile_disc(latency_us, 0.5) AS p FROM requests GROUP BY 1) HAVING n > 50 * %d
+                SELECT site, avg(c) AS n FROM (SELECT site, status, count(*) AS c FROM requests GROUP BY ALL HAVING c > %d / 3) GROUP BY 1 HAVING n > 1
                 SELECT sum(c) AS n, max(c), min(c) FROM (SELECT domain, count(*) AS c FROM requests GROUP BY 1) WHERE c > %d
             SELECT site, count(*) AS n, countif(c > 9) FROM (SELECT site, domain, count(*) AS c FROM requests GROUP BY ALL) WHERE c > 2 GROUP BY site HAVING n > %d / 5
             """.lines();

@@ -179,8 +179,11 @@ final class AggregationCutter {
                     .toList();
             List<JsonNode> further = BoundedQuery.furtherColumns(ends, isSure(folding, tables, endsWriter));
             var _ = ofBoundedSize(array(further));
-            return Optional.of(
-                    new BoundedQuery(writer.complete(draft, further), ends, ends.size() + (hasRowColumn ? 1 : 0)));
+            return Optional.of(new BoundedQuery(
+                    writer.complete(draft, further),
+                    ends,
+                    ends.size() + (hasRowColumn ? 1 : 0),
+                    listsAll(folding, tables.mainTable())));
         };
         return new OuterSqlFragment(
                 Optional.of(writer.complete(draft, List.of())),
@@ -206,6 +209,14 @@ final class AggregationCutter {
                 isWithinLimit,
                 ends.surely(folding.having()),
                 ends.surely(selection.qualify().stream().toList())));
+    }
+
+    /** It is empty if the hub may drop a group by its estimates. */
+    private Optional<JsonNode> listsAll(ClausePushdown folding, GroupTable main) {
+        return Optional.of(syntax.template("_0 IS NOT NULL", main.lastPlace()))
+                .filter(_ -> folding.having().isEmpty()
+                        && selection.qualify().isEmpty()
+                        && selection.limit().isEmpty());
     }
 
     private void warnOf(JsonNode call, boolean needsEachRecord) {

@@ -12,8 +12,13 @@ import java.util.stream.Stream;
  *
  * @param ends for each of the query's own columns
  * @param firstEnd the place of the first further column
+ * @param listsAll a test, which reads no row, that the truth has no rows but these
  */
-record BoundedQuery(JsonNode query, List<Optional<Ends>> ends, int firstEnd) {
+record BoundedQuery(JsonNode query, List<Optional<Ends>> ends, int firstEnd, Optional<JsonNode> listsAll) {
+    BoundedQuery(JsonNode query, List<Optional<Ends>> ends, int firstEnd) {
+        this(query, ends, firstEnd, Optional.empty());
+    }
+
     static List<JsonNode> furtherColumns(List<Optional<Ends>> ends, JsonNode isSure) {
         return Stream.concat(
                         ends.stream().flatMap(Optional::stream).flatMap(own -> own.columns().stream()),

@@ -162,10 +162,28 @@ final class BoundedSelectWriter {
                         Optional.ofNullable(byTable.get(input.table())).flatMap(table -> table.endsOf(input.place())));
     }
 
+    /** Any row can move a mean either way, so it has bounds only while it is known just which rows count. */
+    private Optional<Ends> ofMean(JsonNode value, JsonNode isRowSure) {
+        if (!Stream.concat(select.joinConditions().stream(), select.where().stream())
+                .allMatch(this::isFixed)) {
+            return Optional.empty();
+        }
+        return Lists.eachOrNone(tables, table -> table.query().listsAll())
+                .flatMap(listsAll -> ofRows.of(value).filter(Ends::isNumber).map(ends -> {
+                    JsonNode counts = ofRows.and(Lists.concat(listsAll, List.of(isRowSure, ends.hasValue())));
+                    return ends.map(end -> syntax.template(
+                                    "CASE WHEN count(_0) FILTER (WHERE _1) = count(*) THEN avg(_0) END", end, counts))
+                            .withValueIf(syntax.template("bool_or(_0)", counts));
+                }));
+    }
+
     /** Nothing is known of the rows that are not listed, so the sure rows bound an aggregate on one side only. */
     private Optional<Ends> ofAggregate(JsonNode call, JsonNode isRowSure) {
         String name = functionOf(call);
         List<JsonNode> arguments = childrenOf(call);
+        if (name.equals("avg") && !call.get("distinct").asBoolean() && !call.hasNonNull("filter")) {
+            return ofMean(arguments.getFirst(), isRowSure);
+        }
         if (!name.matches("count|count_star|countif|sum|min|max")
                 || arguments.size() > 1
                 || (call.get("distinct").asBoolean() && !(name.equals("count") && isFixed(arguments.getFirst())))) {
