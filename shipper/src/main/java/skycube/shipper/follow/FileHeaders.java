@@ -119,7 +119,8 @@ final class FileHeaders {
         }
         List<String> ofLog = stored.getOrDefault(
                 log, foundBefore.getOrDefault(part.file(), readerFor(log).headers()));
-        LineFormat reader = format.after(stored.getOrDefault(keyOf(part.text()), ofLog));
+        // A new text may have the key of an older one that began alike.
+        LineFormat reader = format.after(part.offset() == 0 ? ofLog : stored.getOrDefault(keyOf(part.text()), ofLog));
         search(part.file(), part.offset(), reader);
         return reader;
     }
