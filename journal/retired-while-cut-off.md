@@ -18,7 +18,8 @@ it refuses batches with records from that `until` on. If it does not accept with
 
 **Cost.** One more round trip. A site that is out of reach cannot be retired, only written off.
 
-**What remains.** If one edited file retires several sites, and one of them is cut off between the others' acceptance and its own, the version is decided without it. `apply site` retires one at a time.
+**Several sites in one file.** One accepted and the other was cut off, and the next ballot then found the version accepted and decided it. But only a ballot's proposer can decide in it, and this one had given up.
+So it now passes over what was accepted in such a ballot. A first try did so for a single site too, and so dropped a retirement that its site had accepted. The other hub cannot know that, so the fault remains if the proposer dies just then. `apply site` retires one site at a time.
 
 **Tests.** `SiteStandingTest.aSiteIsRetiredOnlyWhileItIsInReach`, `aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn`, and `FleetStandingCheckTest`.
 

@@ -40,6 +40,7 @@ final class PaxosRound {
     private final Fleet present;
     private final VoterLinks links;
     private final CatalogSigner signer;
+    private final Set<Ballot> abandoned;
     private final Electorate electorate;
     private final Predicate<Map<String, FinalWindowClaims>> knowAllClaims;
     private final FleetMotion fence;
@@ -55,15 +56,20 @@ final class PaxosRound {
     private VoteRequest request;
     private long sentAt = Now.LONG_AGO;
 
-    /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
+    /**
+     * @param abandoned earlier ballots of this hub that ended before it had asked any but the retiring sites, and so decided nothing
+     * @param knowAllClaims whether the voters that hold those claims are enough to know of every claim
+     */
     PaxosRound(
             ActiveFleet active,
             Ballot ballot,
+            Set<Ballot> abandoned,
             Electorate electorate,
             Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
             VoterLinks links,
             CatalogSigner signer,
             Now now) {
+        this.abandoned = abandoned;
         this.links = links;
         this.signer = signer;
         this.knowAllClaims = knowAllClaims;
@@ -91,6 +97,7 @@ final class PaxosRound {
             fenced.put(site, vote.claims());
             acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
                     .flatMap(Optional::stream)
+                    .filter(motion -> !abandoned.contains(motion.ballot()))
                     .max(Comparator.comparing(FleetMotion::ballot));
         }
     }
@@ -116,13 +123,18 @@ final class PaxosRound {
             sentAt = now.elapsed();
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
-        return chosen.filter(_ -> isDecidedBy(
-                electorate.voters().stream().filter(accepting::contains).toList(), mayOverride));
+        return chosen.filter(_ -> !awaitsRetiringSite()
+                && isDecidedBy(
+                        electorate.voters().stream().filter(accepting::contains).toList(), mayOverride));
     }
 
     /** Whether a site has failed to accept its own retirement in time. Only another ballot can then end the vote. */
     boolean isStuckAtRetiringSite(Now now) {
         return awaitsRetiringSite() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
+    }
+
+    boolean retiresSeveralSites() {
+        return acceptingFirst.size() > 1;
     }
 
     private boolean awaitsRetiringSite() {

@@ -72,18 +72,34 @@ class SiteStandingTest {
     @Test
     void aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn() {
         hubs.put(EAST, "rest", COUNT + " WHERE site <> 's2'");
-        var isCut = new AtomicBoolean();
-        hubs.world().network().addTap((_, _, bytes, _) -> {
-            if (LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Fence && !isCut.getAndSet(true)) {
-                hubs.separate("s2", "east", "west");
-            }
-        });
+        whenFirstSent(VoteRequest.Fence.class, () -> hubs.separate("s2", "east", "west"));
 
         assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Unsettled.class);
         hubs.runUntil(70);
 
         assertThat(s2().until()).isEqualTo(Long.MAX_VALUE);
         assertThat(hubs.isFinal(WEST, "rest", 50)).isTrue();
+    }
+
+    @Test
+    void norIsItRetiredThroughAnotherSiteThatTheSameFileRetires() {
+        retireS1AndS2ByOneFileAndCutS2Off();
+
+        assertThat(hubs.hub(EAST).fleet().version())
+                .as("since a vote has ended")
+                .isGreaterThan(1);
+        assertThat(s2().until()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    @KnownBug(value = "only the hub that proposed it knows that the version was not decided", failsWith = "its until")
+    void norIfTheOtherHubHasToEndThatVote() {
+        whenFirstSent(VoteRequest.Accept.class, () -> hubs.world().timeline().after(1_000, hubs.machine(EAST)::kill));
+        retireS1AndS2ByOneFileAndCutS2Off();
+
+        assertThat(hubs.hub(WEST).fleet().site("s2").orElseThrow().until())
+                .as("its until")
+                .isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
@@ -152,6 +168,31 @@ class SiteStandingTest {
         assertThat(s2().writeOff()).isEmpty();
     }
 
+    private void whenFirstSent(Class<? extends VoteRequest> kind, Runnable fault) {
+        var wasSent = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (LostMotions.requestIn(bytes).filter(kind::isInstance).isPresent() && !wasSent.getAndSet(true)) {
+                fault.run();
+            }
+        });
+    }
+
+    private void retireS1AndS2ByOneFileAndCutS2Off() {
+        whenFirstSent(VoteRequest.Fence.class, () -> hubs.separate("s2", "east", "west"));
+        ClusterLayout file = hubs.world().layout();
+        for (String name : List.of("s1", "s2")) {
+            file = TopologyEdits.withUntil(file, name, at(300));
+        }
+        restartEastWith(file);
+        hubs.runUntil(70);
+    }
+
+    private void restartEastWith(ClusterLayout file) {
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(file);
+        hubs.machine(EAST).start();
+    }
+
     private ChangeOutcome writeOff(String site) {
         return hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(15), now));
     }
@@ -168,9 +209,7 @@ class SiteStandingTest {
     private FleetSite addN0(long since) {
         var added = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", since, Long.MAX_VALUE);
         ClusterLayout file = TopologyEdits.with(hubs.world().layout(), added);
-        hubs.machine(EAST).kill();
-        hubs.machine(EAST).setFile(file);
-        hubs.machine(EAST).start();
+        restartEastWith(file);
         hubs.run(15);
         hubs.world().addSite(added, file);
         return hubs.hub(EAST).fleet().site("n0").orElseThrow();
