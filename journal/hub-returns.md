@@ -42,5 +42,5 @@ Shared increments now count once, and a window that keeps only caps carries them
 `HubReturnTest.norIsOneOfWhichTheSiteKeepsOnlyCaps`. With two real flooded sites and such a query, no answer was over 9.4 s stale after a hub's return.
 
 The returned hub also lacked one final of 120 million rows ten minutes later. `FinalsCopier` asked for one part of 2,048 rows in each round trip, and that final has 59,000.
-It now asks up to 2 MB ahead. We found that by reading, and have not repeated the run. Test: `HubReturnTest.aLargeFinalIsCopiedManyPartsAtATime`.
+It now asks up to 2 MB ahead. We found that by reading. Later, a real hub that heard no site copied a final of 20 million rows from one that was 300 ms away in 34 s, its start included (one run). Test: `HubReturnTest.aLargeFinalIsCopiedManyPartsAtATime`.
 A copy still begins again from its first part after 5 s without a reply.
