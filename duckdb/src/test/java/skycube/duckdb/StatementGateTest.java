@@ -101,6 +101,16 @@ class StatementGateTest {
     }
 
     @Test
+    void tryCatchesTheFailureOfAnExpressionThatItHoldsTwice() throws Exception {
+        try (var session = open()) {
+            assertThat(
+                            session.query(
+                                    "SELECT coalesce(try(nullif(s::INT, 0))::VARCHAR, 'none') FROM unnest(['7', 'x', '0']) AS t(s)"))
+                    .containsExactly(List.of("7"), List.of("none"), List.of("none"));
+        }
+    }
+
+    @Test
     void aGuardedTryKeepsNamesTextsAndThePlacesOfErrors() throws Exception {
         try (var session = open()) {
             assertThat(session.describe("SELECT Try (1)")).containsExactly(new TypedColumn("TRY(1)", "INTEGER"));
