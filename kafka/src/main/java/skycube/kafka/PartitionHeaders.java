@@ -38,15 +38,16 @@ final class PartitionHeaders {
     }
 
     List<String> present() {
-        return worthKeeping(keeper.headers());
+        return usesHeaders() ? keeper.headers() : unlessNone(keeper);
     }
 
+    /** It is empty if no header was understood, since the record may then need one that was itself rejected. */
     List<String> neededBy(ConsumerRecord<byte[], byte[]> record) {
-        return worthKeeping(RejectedRecord.readerOf(record, keeper).headers());
+        return unlessNone(RejectedRecord.readerOf(record, keeper));
     }
 
-    private List<String> worthKeeping(List<String> headers) {
-        return usesHeaders() || !headers.equals(ANY_WITH_HEADERS.headers()) ? headers : List.of();
+    private static List<String> unlessNone(LineFormat reader) {
+        return reader.headers().equals(reader.fresh().headers()) ? List.of() : reader.headers();
     }
 
     private boolean usesHeaders() {

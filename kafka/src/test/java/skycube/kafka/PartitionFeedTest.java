@@ -183,6 +183,17 @@ class PartitionFeedTest {
                 .contains("\"bytes\":512");
     }
 
+    @Test
+    void aRecordWhoseHeaderWasNotUnderstoodIsLeftToThoseInTheRejectedTopic() throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed feed = resumed(Progress.at(0, "fra"));
+        rejectsAll = true;
+
+        sendNext(feed, "{\"log\":\"#Fields: date time sc-status\"}");
+
+        assertThat(feed.rejected().getFirst().fields()).isEmpty();
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         RetryingSender.Destination site = batch -> {
             sent.add(batch);
