@@ -20,3 +20,11 @@ By itself that could starve a large archive, which is passed over in steps, so t
 | 800 logs of 5 MB rotated, a quarter each with gzip, zstd, `xz -9` and bzip2 | done in 52 s |
 | 200 such archives, all unread | done in 80 s |
 | 1,500 plain logs, each 2 MB behind | no exit, but only 22% sent when it was stopped after 400 s. Each batch looks into every log that is behind |
+
+Later runs, on three cores that were shared with other tests:
+
+| case | result |
+| --- | --- |
+| The 1,500 logs again, no longer searching a log whose next line is too new | all 3 million lines saved once, in 922 s |
+| 1,000 partitions, 1.5 million records under gzip, the site paused for 30 s | all done |
+| 128 partitions, 1.28 million records, under lz4 and under snappy, with the same pause | all done |

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skycube.formats.FormatResolver;
+import skycube.testing.KnownBug;
 
 class FieldsHeaderTest extends ShippingFixture {
     @Test
@@ -82,6 +83,21 @@ class FieldsHeaderTest extends ShippingFixture {
         ship();
 
         assertThat(site.records()).hasSize(5).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
+    }
+
+    @Test
+    @KnownBug(value = "lines that were stored without their header do not get it later", failsWith = "saved lines")
+    void keptLinesGetAHeaderThatTheWrongFormatSkipped() throws Exception {
+        Files.writeString(
+                log,
+                "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem\n2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n");
+        for (String mistake : List.of("skip = #", "")) {
+            Path file = Files.writeString(home.resolve("own.format"), "like = cloudfront\n" + mistake);
+            format = FormatResolver.of(file.toString(), Optional.empty(), Map.of());
+            ship();
+        }
+
+        assertThat(site.records()).as("saved lines").hasSize(1);
     }
 
     @Test
