@@ -9,4 +9,7 @@ The test is `RefusalsTest.aRefusalNamesItsPlaceAndAWayOut`.
 **`CASE try(x) WHEN … WHEN …` was refused.** The guard wanted as many calls in the text as in the tree, and the parser copies some. It now checks what it needs: that no call is left, and no text has changed.
 The test is `StatementGateTest.aGuardedTryKeepsNamesTextsAndThePlacesOfErrors`.
 
-**Cost.** A constant that fails is refused even in a branch that no record takes.
+A further test found that this refused `CASE WHEN '' = '' THEN true ELSE status = ''::int END`, a dashboard's empty filter, and that the port refused the same with `$1::text::int`.
+Now a branch that a constant condition rules out is not checked, and the port leaves such a second cast to DuckDB. The tests are `RefusalsTest.aConstantMayFailInABranchThatAConstantRulesOut` and `ParametersTest`.
+
+**Cost.** A constant that fails is refused in any other branch, even if no record takes it.

@@ -2,6 +2,7 @@ package skycube.outer;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -112,6 +113,14 @@ class RefusalsTest {
         assertThatThrownBy(() -> Oracle.cut(sql))
                 .isInstanceOf(SqlException.class)
                 .hasMessageContaining("too large");
+    }
+
+    @Test
+    void aConstantMayFailInABranchThatAConstantRulesOut() {
+        String sql = "SELECT count(*) FROM requests WHERE CASE WHEN '%s' = '' THEN true ELSE status = '%<s'::INT END";
+
+        assertThatCode(() -> Oracle.cut(sql.formatted(""))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Oracle.cut(sql.formatted("x"))).hasMessageContaining("fails for every record");
     }
 
     @Test

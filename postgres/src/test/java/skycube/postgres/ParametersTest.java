@@ -54,6 +54,7 @@ class ParametersTest {
             ?::varchar(3), ?::char(3), ?::char; abcdef abcdef abcdef; abc|abc|a
             ?::"numeric" * 1e4, ?::pg_catalog.numeric * 1e4; 0.0002 0.0004; 2|4
             ?::text::numeric * 1e4, CAST((?::float8) AS numeric) * 1e4; 0.0002 0.0004; 2|4
+            CASE WHEN ?::text = 'all' THEN 0 ELSE ?::text::int END; all all; 0
             DISTINCT (?)::numeric > 0, NOT (?)::numeric = 0; 0.0002 0.0002; t|t
             lag(sum(bytes), 1, ?) OVER (), lead(max(domain), 1, ?) OVER () FROM requests; 0.5 0.50; 0.5|0.50
             ?::real, ?::real::text, coalesce(NULL, ?::real, 1) * 123456789; 0.1 0.1 0.5; 0.1|0.1|61728394.5

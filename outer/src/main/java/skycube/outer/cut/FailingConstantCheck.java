@@ -52,6 +52,10 @@ record FailingConstantCheck(RecordsRead read) {
             }
             return;
         }
+        if (is(tree, "CASE_EXPR")) {
+            checkReachableBranches(tree);
+            return;
+        }
         tree.forEach(this::check);
         if (is(tree, "FUNCTION")
                 && childrenOf(tree).stream().anyMatch(FailingConstantCheck::isText)
@@ -63,6 +67,22 @@ record FailingConstantCheck(RecordsRead read) {
                             childrenOf(tree).stream().map(this::harmless).toList()),
                     tree);
         }
+    }
+
+    /** A constant condition may guard a constant that fails, as in a dashboard's filter that is left empty. */
+    private void checkReachableBranches(JsonNode choice) {
+        for (JsonNode branch : choice.get("case_checks")) {
+            check(branch.get("when_expr"));
+            Optional<String> condition =
+                    read.syntax().evaluate(branch.get("when_expr")).map(Constant::text);
+            if (!condition.equals(Optional.of("false"))) {
+                check(branch.get("then_expr"));
+            }
+            if (condition.equals(Optional.of("true"))) {
+                return;
+            }
+        }
+        check(choice.get("else_expr"));
     }
 
     /** A value of the argument's type that is not itself a reason to fail: a time for a time, and otherwise null. */

@@ -95,7 +95,7 @@ public enum PgType {
         return inDuckDb.equals("VARCHAR");
     }
 
-    boolean isInteger() {
+    public boolean isInteger() {
         return this == INT2 || this == INT4 || this == INT8 || this == OID;
     }
 

@@ -23,7 +23,9 @@ final class ParameterCasts {
     static String sqlOf(Parameter sent, List<String> casts, Function<Parameter, String> toSql) {
         Parameter value = sent;
         int done = 0;
-        while (done < casts.size() && reread(value, casts.get(done)).orElse(null) instanceof Parameter next) {
+        while (done < casts.size()
+                && (done == 0 || !isNoNumber(value, casts.get(done)))
+                && reread(value, casts.get(done)).orElse(null) instanceof Parameter next) {
             value = next;
             done++;
         }
@@ -35,6 +37,12 @@ final class ParameterCasts {
             sql = cast(sql, type);
         }
         return sql;
+    }
+
+    /** PostgreSQL makes only the first cast at once. A later one may be guarded by a CASE, so its failure is left to DuckDB. */
+    private static boolean isNoNumber(Parameter value, String cast) {
+        return !value.spellsNumber()
+                && PgType.named(cast).filter(PgType::isInteger).isPresent();
     }
 
     /** The result of a cast that only reads the value's text as another type. */
