@@ -12,7 +12,8 @@ The check for a hidden group column ran only where the hub did not group.
 GROUP BY is shown, or follows from one that is. A lookup's threshold follows from the column that it is joined by.
 
 A second independent test found two gaps. A text that could not be traced still counted as a key, although it was made from a total, by UNPIVOT, COLUMNS or a lateral table. It gave a new page for each revision,
-and an estimate without bounds. UNPIVOT is traced now, and the other two are no keys if they may read a total. And any column of a lookup was taken to decide its others, so `GROUP BY owner, tier` could hide `tier`. Only those that it is joined by do.
+and an estimate without bounds. UNPIVOT is traced now, and the other two are no keys if they may read a total. And any column of a lookup was taken to decide its others, so `GROUP BY owner, tier` could hide `tier`. Only those that it is joined by do, and those without duplicates.
+The first version forgot the latter, and also took the label from a plain column beside COLUMNS. A third test caught both.
 
 **Cost.** A rule that release 0.2 took although it merged its groups goes on running, but is refused if it is put again.
 

@@ -69,6 +69,7 @@ class RuleTraitsTest {
                 "SELECT domain FROM requests WHERE domain IN (SELECT domain FROM requests WHERE status = 500) GROUP BY 1 HAVING count(*) %s 9",
                 "FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE EXISTS (FROM owners WHERE n %s price)",
                 "SELECT owner FROM " + HITS + " JOIN owners USING (domain) GROUP BY 1 HAVING sum(n) %s sum(price)",
+                "FROM " + HITS + " QUALIFY n %s avg(n) OVER () + stddev(n) OVER ()",
                 "FROM " + HITS + " QUALIFY n %s 0.5 * lag(n) OVER (ORDER BY domain)",
                 "SELECT site FROM requests GROUP BY 1 QUALIFY count(*) %s avg(count(*)) OVER ()",
                 "FROM " + HITS + " WHERE n %s (SELECT avg(n) FROM " + HITS + ")",
@@ -95,6 +96,9 @@ class RuleTraitsTest {
         who            ; SELECT if(place < 3, domain, '') AS who, sum(n) FROM (SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1) GROUP BY 1
         site metric    ; UNPIVOT (SELECT site, format_bytes(count(*)) AS volume FROM requests GROUP BY 1) ON volume INTO NAME metric VALUE v
             site           ; SELECT site, note FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (SELECT n || ' failed' AS note)
+            site           ; SELECT site, COLUMNS('^n$')::VARCHAR FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1)
+            site           ; FROM (SELECT site, round(COLUMNS('^n$')) FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1))
+            status         ; SELECT m.status, count(*) FROM requests r JOIN meanings m ON m.meaning = r.domain GROUP BY m.status, meaning
             url            ; SELECT 'https://' || domain AS url, count(DISTINCT path) FROM requests GROUP BY domain
         status         ; FROM (SELECT status, site, count(*) AS n FROM requests GROUP BY ALL) PIVOT (sum(n) FOR site IN ('fra', 'ams'))
         """)
@@ -118,6 +122,16 @@ class RuleTraitsTest {
             })
     void theseRulesLeaveOutWhatTellsTheirRowsApart(String sql) throws Exception {
         assertThat(Oracle.standingCut(sql).membership().hidesGroup()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | SELECT domain FROM requests LEFT JOIN meanings USING (status) GROUP BY 1 HAVING max(meaning) IS NULL
+            false | FROM (SELECT site, countif(status = 500) AS e FROM requests GROUP BY 1) JOIN (SELECT region, site, count(*) AS n FROM requests GROUP BY ALL) USING (site) WHERE e / n > 0.1
+            false | SELECT count(*) AS n FROM (SELECT domain FROM requests GROUP BY 1 HAVING countif(status = 500) > 9) HAVING n / (SELECT count(DISTINCT domain) FROM requests) > 0.1
+            """)
+    void keysThatMeanTheSameCountAlike(boolean isUpperLimit, String sql) throws Exception {
+        assertThat(hasUpperLimit(sql)).isEqualTo(isUpperLimit);
     }
 
     @Test

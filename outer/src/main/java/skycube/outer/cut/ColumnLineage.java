@@ -3,6 +3,7 @@ package skycube.outer.cut;
 import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.comparison;
+import static skycube.outer.tree.NodeFactory.selectFrom;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
@@ -123,6 +124,14 @@ final class ColumnLineage {
     /** The traced columns of one table of a FROM clause, or none if they cannot be told. */
     List<Field> fieldsOf(JsonNode table) {
         return from(table).fields();
+    }
+
+    /** Whether that item of a SELECT may give a column of texts. */
+    boolean mayGiveText(JsonNode item, JsonNode select) {
+        return syntax.describe(selectFrom(List.of(item), select.get("from_table")))
+                .map(columns ->
+                        columns.stream().anyMatch(column -> column.type().equals("VARCHAR")))
+                .orElse(true);
     }
 
     static boolean isByName(JsonNode setOperation) {

@@ -16,6 +16,7 @@ import static skycube.outer.tree.Trees.visit;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import skycube.outer.cut.ColumnLineage.Select;
 import skycube.outer.tree.Constant;
@@ -24,7 +25,7 @@ import skycube.outer.tree.Constant;
  * Finds out whether a query leaves out a term that its rows are grouped by, so that its keys cannot tell all rows apart. A term need
  * not be shown if it follows from those that are: as a function of them, by an equality, or as a column of a lookup that they pick a row of.
  */
-record HiddenGroupCheck(ColumnLineage lineage) {
+record HiddenGroupCheck(ColumnLineage lineage, Map<TableName, TableCatalog.Entry> tables) {
     /** @param isKey for each of the query's columns */
     boolean hidesGroup(JsonNode query, List<Boolean> isKey) {
         List<ColumnLineage.Output> outputs = lineage.outputsOf(query).orElse(List.of());
@@ -113,7 +114,13 @@ record HiddenGroupCheck(ColumnLineage lineage) {
                 node -> isExpression(node) && known.stream().anyMatch(one -> same(one, node)) ? integer(0) : null));
     }
 
-    /** As {@link #follows}, and a lookup's columns all follow from those that it is joined by. */
+    private boolean isUnique(ColumnLineage.Input column) {
+        return is(column.table(), "BASE_TABLE")
+                && tables.get(Normalizer.nameOf(column.table())) instanceof TableCatalog.Entry table
+                && table.isUnique(table.columns().get(column.place()).name());
+    }
+
+    /** As {@link #follows}, and a lookup's columns all follow from those that it is joined by, or from one without duplicates. */
     @SuppressWarnings("ReferenceEquality")
     private boolean followsWithLookups(JsonNode group, List<JsonNode> known, Select select) {
         var joinedByOthers = new ArrayList<JsonNode>();
@@ -128,9 +135,9 @@ record HiddenGroupCheck(ColumnLineage lineage) {
                         test, node -> lineage.inputOf(node).ifPresent(input -> joinedByOthers.add(input.table()))));
         List<JsonNode> lookups = known.stream()
                 .flatMap(value -> lineage.inputOf(value).stream())
+                .filter(input -> isUnique(input) || joinedByOthers.stream().noneMatch(other -> other == input.table()))
                 .map(ColumnLineage.Input::table)
-                .filter(table -> !ColumnLineage.readsRecords(table)
-                        && joinedByOthers.stream().noneMatch(other -> other == table))
+                .filter(table -> !ColumnLineage.readsRecords(table))
                 .toList();
         return follows(
                 rewrite(

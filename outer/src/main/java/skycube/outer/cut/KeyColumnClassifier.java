@@ -1,8 +1,10 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
+import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isSubquery;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.tree.Builtins;
+import skycube.outer.tree.Trees;
 
 /** Tells the columns that say which row a row is from those that are computed from totals, in a query of any shape. */
 final class KeyColumnClassifier {
@@ -48,7 +51,7 @@ final class KeyColumnClassifier {
                 lineage.outputsOf(query).filter(all -> all.size() == columns.size());
         return IntStream.range(0, columns.size())
                 .mapToObj(place -> switch (outputs.map(all -> of(all.get(place).definitions()))
-                        .orElse(Kind.UNTRACED)) {
+                        .orElseGet(() -> besideStars(query, place, columns.size()))) {
                     case KEY -> true;
                     case UNTRACED ->
                         columns.get(place).type().equals("VARCHAR") && !contains(query, this::hidesUseOfTotal);
@@ -71,6 +74,32 @@ final class KeyColumnClassifier {
         return of(value, false) == Kind.KEY;
     }
 
+    /** An item before the first star or after the last has a known place, however many columns those give. */
+    private Kind besideStars(JsonNode query, int place, int width) {
+        List<JsonNode> written = elements(query.path("select_list"));
+        int fromEnd = width - place;
+        if (place < written.size() && areSingle(written.subList(0, place + 1))) {
+            return ofItem(lineage.selectOf(query), place);
+        }
+        if (fromEnd <= written.size() && areSingle(written.reversed().subList(0, fromEnd))) {
+            return ofItem(
+                    lineage.selectOf(query), lineage.selectOf(query).items().size() - fromEnd);
+        }
+        return Kind.UNTRACED;
+    }
+
+    private Kind ofItem(ColumnLineage.Select select, int place) {
+        return of(List.of(new ColumnLineage.Definition(select.items().get(place).value(), select)));
+    }
+
+    private static boolean areSingle(List<JsonNode> items) {
+        return !hasStar(array(items)) && !containsOwn(array(items), Trees::isUnnest);
+    }
+
+    private static boolean hasStar(JsonNode tree) {
+        return containsOwn(tree, node -> is(node, "STAR"));
+    }
+
     /** Whether it is a SELECT that computes from totals where no name is traced: over COLUMNS, or in a lateral table. */
     private boolean hidesUseOfTotal(JsonNode query) {
         if (!is(query, "SELECT_NODE")) {
@@ -86,7 +115,8 @@ final class KeyColumnClassifier {
         return (!totals.isEmpty()
                         && query.get("select_list")
                                 .valueStream()
-                                .anyMatch(item -> !is(item, "STAR") && containsOwn(item, node -> is(node, "STAR"))))
+                                .anyMatch(
+                                        item -> !is(item, "STAR") && hasStar(item) && lineage.mayGiveText(item, query)))
                 || tables.stream()
                         .filter(table -> !ColumnLineage.readsRecords(table))
                         .anyMatch(table -> contains(

@@ -238,7 +238,7 @@ public final class QueryCutter {
                                 bounded.map(known -> known.layout().sureColumn())
                                         .orElse(0),
                                 isStanding && traits.hasUpperLimit(),
-                                isStanding && traits.hidesGroup(bounds)),
+                                isStanding && traits.hidesGroup(bounds, normalizer.tables())),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());
     }

@@ -2,6 +2,7 @@ package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.functionOf;
@@ -35,23 +36,29 @@ import skycube.sql.Growth.Condition;
 /** Translates the expressions of a query with outer SQL into their {@link Growth}. What it does not know, it translates as unknown. */
 final class QueryGrowth {
     private static final Pattern STEADY_AGGREGATE = Pattern.compile(
-            "arg_?(min|max).*|(min|max)_by|first|last|any_value|arbitrary|mode|bool_and|stddev.*|var_.*|variance|mad|corr|covar_.*|skewness|kurtosis.*");
+            "arg_?(min|max).*|(min|max)_by|first|last|any_value|arbitrary|mode|bool_and|var_.*|variance|corr|covar_.*|skewness|kurtosis.*");
 
-    /** Each of these lies among the values of its first argument. */
+    /** Each of these grows like the values of its first argument. */
     private static final Pattern TYPICAL_VALUE =
-            Pattern.compile("min|max|f?avg|median|quantile_.*|lag|lead|(first|last|nth)_value");
+            Pattern.compile("min|max|f?avg|median|quantile_.*|stddev.*|mad|lag|lead|(first|last|nth)_value");
 
     private final DuckDbSyntaxService syntax;
     private final ColumnLineage lineage;
+    private final JsonNode whole;
     private final Map<ColumnLineage.Input, Growth> ofInputs = new IdentityHashMap<>();
 
-    QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage) {
+    QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage, JsonNode whole) {
+        this.whole = whole;
         this.syntax = syntax;
         this.lineage = lineage;
     }
 
     /** Whether the query can have a row only for want of records. */
-    boolean hasUpperLimit(JsonNode query) {
+    boolean hasUpperLimit() {
+        return hasUpperLimit(whole);
+    }
+
+    private boolean hasUpperLimit(JsonNode query) {
         return ColumnLineage.readsRecords(query)
                 && (limitsFromAbove(query) || queriesWithin(query).anyMatch(this::hasUpperLimit));
     }
@@ -190,11 +197,15 @@ final class QueryGrowth {
         return found;
     }
 
-    /** What is computed from records is null for want of them. A group's first record brings all that a lookup has for it. */
+    /** What is computed from records is null for want of them. If a lookup is joined by a group's keys, the group's first record brings all that it has. */
     private Condition hasValue(JsonNode value, Select select) {
         boolean isOfLookup = functionOf(value).matches("min|max|any_value")
                 && !value.hasNonNull("filter")
-                && select.groups().filter(groups -> !groups.isEmpty()).isPresent()
+                && select.groups()
+                        .filter(groups -> !groups.isEmpty()
+                                && recordColumnsIn(array(groups))
+                                        .containsAll(recordColumnsIn(array(select.joinConditions()))))
+                        .isPresent()
                 && inputsIn(value).stream().noneMatch(input -> ColumnLineage.readsRecords(input.table()));
         return isOfLookup || new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
     }
@@ -281,8 +292,19 @@ final class QueryGrowth {
         return isWindow(call)
                 || ColumnLineage.tablesOf(select.node().path(isQuery(select.node()) ? "from_table" : "source"))
                         .noneMatch(this::hasRowForEachRecord)
-                || (call.get("distinct").asBoolean()
-                        && Set.of("site", "region").containsAll(recordColumnsIn(call.get("children"))));
+                || (call.get("distinct").asBoolean() && areKeys(recordColumnsIn(call.get("children"))));
+    }
+
+    private boolean areKeys(Set<String> columns) {
+        return Set.of("site", "region").containsAll(columns)
+                || contains(
+                        whole,
+                        node -> is(node, "SELECT_NODE")
+                                && lineage.selectOf(node)
+                                        .groups()
+                                        .filter(groups ->
+                                                recordColumnsIn(array(groups)).equals(columns))
+                                        .isPresent());
     }
 
     private boolean hasRowForEachRecord(JsonNode tree) {
@@ -301,6 +323,9 @@ final class QueryGrowth {
             } else if (seen.add(input)) {
                 input.definitions().forEach(definition -> left.addAll(inputsIn(definition.value())));
             }
+        }
+        if (names.contains("site")) {
+            names.remove("region"); // It follows from the site.
         }
         return names;
     }

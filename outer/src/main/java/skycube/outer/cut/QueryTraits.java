@@ -56,14 +56,14 @@ final class QueryTraits {
     }
 
     boolean hasUpperLimit() {
-        return unlessTooLarge(() -> new QueryGrowth(syntax, lineage).hasUpperLimit(query), true);
+        return unlessTooLarge(() -> new QueryGrowth(syntax, lineage, query).hasUpperLimit(), true);
     }
 
-    boolean hidesGroup(List<ColumnBounds> columns) {
+    boolean hidesGroup(List<ColumnBounds> columns, Map<TableName, TableCatalog.Entry> tables) {
         List<Boolean> isKey = columns.stream()
                 .map(column -> column.kind() == CutQuery.Bounds.KEY)
                 .toList();
-        return unlessTooLarge(() -> new HiddenGroupCheck(lineage).hidesGroup(query, isKey), true);
+        return unlessTooLarge(() -> new HiddenGroupCheck(lineage, tables).hidesGroup(query, isKey), true);
     }
 
     private static <T> T unlessTooLarge(Supplier<T> work, T inDoubt) {
