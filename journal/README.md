@@ -261,6 +261,7 @@ Older entries use [older names of classes](class-names.md).
 - [shipper-misses-named-files](shipper-misses-named-files.md): files with unusual names were never sent.
 - [shipper-out-of-memory](shipper-out-of-memory.md): many logs, or a nightly gzip, stopped the shipper.
 - [short-link-outage-doubles-retry](short-link-outage-doubles-retry.md): a retry counted twice after a link broke for 2 s.
+- [shipper-restart-forgets-fields](shipper-restart-forgets-fields.md): a restart forgot a header whose file was gone.
 
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
@@ -438,7 +439,6 @@ Older entries use [older names of classes](class-names.md).
 - [rule-added-in-outage](rule-added-in-outage.md): a rule with two reads never fired if it was added while a site was down.
 - [rule-merges-its-groups](rule-merges-its-groups.md): keys were told by their names.
 - [rule-true-of-no-records](rule-true-of-no-records.md): a rule fired at the start of each window.
-- [shipper-restart-forgets-fields](shipper-restart-forgets-fields.md): a restart forgot a header whose file was gone.
 - [sliding-rules](sliding-rules.md): two slips with sliding rules.
 
 **Bugs in the Kafka consumer**
