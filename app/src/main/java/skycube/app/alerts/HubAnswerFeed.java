@@ -68,6 +68,11 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
     }
 
     @Override
+    public OptionalLong ownFinalsFrom(QueryDefinition query) {
+        return hub.ownFinalsFrom(query);
+    }
+
+    @Override
     public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
         return streams.follow(hub, name, from, null, follower, now);
     }

@@ -184,12 +184,16 @@ public final class Alerting {
     }
 
     private boolean follow(RuleRunner runner, Now now) {
-        OptionalLong replayFrom = runner.replayFrom();
+        OptionalLong replayFrom = runner.replayFrom(feed);
         boolean follows = feed.follow(runner.name(), OptionalLong.empty(), new Subscription(runner), now);
-        if (follows && replayFrom.isPresent()) {
+        if (!follows) {
+            return false;
+        }
+        if (replayFrom.isPresent()) {
             feed.follow(runner.name(), replayFrom, new MissedFinalsFollower(runner, feed.time(now)), now);
         }
-        return follows;
+        runner.onFollowed();
+        return true;
     }
 
     private void savePages() {

@@ -47,4 +47,7 @@ public interface AnswerFeed {
      * @param from if present, it gets all the windows that start from then on, and no others
      */
     boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now);
+
+    /** From which start on this hub has itself made finals of the query since it started, if it has. */
+    OptionalLong ownFinalsFrom(QueryDefinition query);
 }

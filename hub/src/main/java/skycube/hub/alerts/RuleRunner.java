@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class RuleRunner {
     private boolean isWoken;
     private boolean hasRun;
     private volatile boolean isClosed;
+    private volatile boolean hasFollowed;
     private volatile OptionalLong resumesIn;
 
     /** Only the running task touches these two. The first task loads the state. */
@@ -76,13 +78,19 @@ final class RuleRunner {
     /**
      * The start of the oldest window that it must be shown after a break in its answers. A wait runs only through windows that the rule has
      * seen, so it needs those that became final meanwhile. One that ended as the newest began may not have been final yet.
+     * At first it also needs the finals that the hub made between its start and the rule's first turn.
      */
-    OptionalLong replayFrom() {
-        return resumesIn.stream()
+    OptionalLong replayFrom(AnswerFeed feed) {
+        LongStream unseen = hasFollowed ? LongStream.empty() : feed.ownFinalsFrom(query).stream();
+        LongStream waitedOn = resumesIn.stream()
                 .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
                 .map(end -> Math.max(
-                        query.windows().first(), end - 2 * query.windows().length()))
-                .findFirst();
+                        query.windows().first(), end - 2 * query.windows().length()));
+        return LongStream.concat(unseen, waitedOn).min();
+    }
+
+    void onFollowed() {
+        hasFollowed = true;
     }
 
     boolean isClosed() {

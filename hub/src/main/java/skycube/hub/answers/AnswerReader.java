@@ -50,6 +50,15 @@ public final class AnswerReader {
         return query.isPresent();
     }
 
+    /** From which start on the hub has made the query's finals since it started, after the newest that it copied. */
+    public OptionalLong ownFinalsFrom(QueryDefinition definition) {
+        return definition.parts().stream()
+                .flatMap(part -> sharedPlans.query(part).stream())
+                .mapToLong(LiveQueryState::ownFinalsFrom)
+                .filter(start -> start != Long.MAX_VALUE)
+                .min();
+    }
+
     /** Any thread may call it. */
     public Optional<Answer> peek(QueryDefinition definition, long start, Now now) {
         return sharedPlans

@@ -152,6 +152,7 @@ final class FinalPublisher {
     private void show(PendingAnswer pending, Function<SharedPlan, Answer> stored) {
         SharedPlan sharedPlan = pending.sharedPlan();
         sharedPlan.wake();
+        sharedPlan.onFinal(pending.window());
         finals.derived().announce(sharedPlan.plan().fingerprint(), pending.window());
         if (sharedPlan.pendingAnswers().remove(pending.window(), pending)
                 && (pending.isFollowed() || pending.answer().hasReaders())) {

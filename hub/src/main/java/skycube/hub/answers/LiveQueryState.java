@@ -301,6 +301,15 @@ final class LiveQueryState {
         subscriptions.forEach(subscription -> subscription.follower().onCopied(window));
     }
 
+    /** See {@link AnswerReader#ownFinalsFrom}. */
+    long ownFinalsFrom() {
+        return Math.max(
+                sharedPlan.newFinalsFrom(),
+                newestCopy
+                        .map(copy -> copy.start() + windows().slide())
+                        .orElse(windows().first()));
+    }
+
     void publish(AnswerVersion shown) {
         subscriptions.forEach(subscription -> subscription.publish(shown));
     }

@@ -68,6 +68,8 @@ final class SharedPlan {
     /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
     private long stragglerMillis = FreshnessBudget.STRAGGLER_MILLIS;
 
+    private long newFinalsFrom = Long.MAX_VALUE;
+
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
         this(plan, Optional.empty(), fleet, new SiteSelection.Pool(new SiteNumbers()), new DueQueue<>());
@@ -476,6 +478,15 @@ final class SharedPlan {
         queries.stream()
                 .filter(query -> query.windows().has(window))
                 .forEach(query -> query.answerCache().remove(window.start()));
+    }
+
+    void onFinal(Span window) {
+        newFinalsFrom = Math.min(newFinalsFrom, window.start());
+    }
+
+    /** The start of the oldest window that has become final since the hub started, or else the greatest long. */
+    long newFinalsFrom() {
+        return newFinalsFrom;
     }
 
     void publish(AnswerVersion shown) {

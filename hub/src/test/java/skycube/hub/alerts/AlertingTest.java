@@ -30,6 +30,7 @@ class AlertingTest implements AnswerFeed {
     private final List<AnswerFollower> followers = new ArrayList<>();
     private final List<OptionalLong> followedFrom = new ArrayList<>();
     private Now clock;
+    private OptionalLong ownFinalsFrom = OptionalLong.empty();
     private long twinPresentSince = Long.MAX_VALUE;
 
     @Test
@@ -95,6 +96,16 @@ class AlertingTest implements AnswerFeed {
     @Test
     void butItPagesForWhatNoHubIsKnownToHaveSeen() {
         assertThat(alertsAfterOldFinals(startAt(100))).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    @Test
+    void alsoIfItMadeThoseFinalsBeforeItsRulesHadTheirFirstTurn() {
+        ownFinalsFrom = OptionalLong.of(30_000);
+
+        Alerting alerting = startAt(100);
+
+        assertThat(followedFrom.getLast()).hasValue(30_000);
+        assertThat(alertsAfterOldFinals(alerting)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
     }
 
     @Test
@@ -215,6 +226,11 @@ class AlertingTest implements AnswerFeed {
     @Override
     public Shape shapeOf(QueryDefinition query) {
         return new Shape(List.of("domain"), false);
+    }
+
+    @Override
+    public OptionalLong ownFinalsFrom(QueryDefinition query) {
+        return ownFinalsFrom;
     }
 
     @Override

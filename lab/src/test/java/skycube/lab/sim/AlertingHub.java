@@ -195,6 +195,11 @@ final class AlertingHub {
         }
 
         @Override
+        public OptionalLong ownFinalsFrom(QueryDefinition query) {
+            return real.ownFinalsFrom(query);
+        }
+
+        @Override
         public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
             return real.follow(
                     name,
