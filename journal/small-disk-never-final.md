@@ -27,3 +27,17 @@ each load. But that left the spill almost no room, and the chain began anew ever
 **After an outage.** At one window in 6 s, the 360 windows that slide through a flooded outage of 30 minutes would take 36 minutes, where 20 are promised. We could not make
 a test show that. In the simulator, where a load takes no time, a site without spill finished one window in 2 s. It kept the 20 minutes with two such queries and 400 new
 keys a second, and with three and 50. It has not been run on real processes.
+
+## Is it slower since increments spill?
+
+An outside check floods thirteen queries at nodes with 320 MB of heap and disks of 160 MB, and kills a hub and the leader. It waits 300 s for each final, and
+[after that change](flat-flood.md) it sometimes waited in vain on crowded cores. We ran both builds side by side, each cluster on two busy cores.
+
+| | ace37b75 | 9b58b6e7 |
+| --- | --- | --- |
+| verdict | failed; passed | passed; passed |
+| the whole run, in seconds | gave up at 428; 317 | 480; 373 |
+| failures for lack of room in the nodes' logs | 74; 15 | 41; 31 |
+
+So the release has the fault too. Two runs each cannot tell whether it has become more frequent. No answer was wrong. Most runs reach all their finals despite such
+failures, but no failed run was left going, so we have not shown that all do. Nothing was changed.
