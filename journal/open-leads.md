@@ -1,0 +1,23 @@
+# Leads that nobody has settled
+
+Independent tests saw each of these once, or read it in the code. None has a script with a control.
+
+| part | lead |
+| --- | --- |
+| hubs | After a write-off, a stream with `after` from the other hub named that site as missing again. One hub also gave 410 with `after` and 200 without it, for 30 s (history `write-off`, seed 7702) |
+| hubs | A write-off between a query's reads may give hubs of two releases different finals |
+| hubs | Going back to a region by restarting a hub may be ignored |
+| sites | A site's own answers by `region` lacked `final` while one hub was down, though it heard the other (`storm` 9102, `write-off` 7702) |
+| sites | An ordinary second cut within a minute also pins a site to its tunnel |
+| alerts | A hub that came back from a stop of 25 s revived, for up to 22 s, pages that the other had just ended. Pages also flap briefly in a backfill |
+| SQL | Counts lose their lower bounds under outer joins. A UNION of 16 top lists with distinct counts is refused, which ace37b75 answered |
+| PostgreSQL | `coalesce($1, 0.0)::numeric` keeps three places, as in DuckDB. `(ts, bytes) > ($1, $2)` and `abs($1)` ask for a cast |
+| Kafka | Five rejected records were not kept when a group of 0.2.0 was deleted before a member of 0.3.0 had run |
+| shipper | A link whose targets have the names of months lost a file |
+
+**Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
+[query-takes-replaced-lookup](query-takes-replaced-lookup.md), [question-lacks-every-site](question-lacks-every-site.md), [large-statements-fill-heap](large-statements-fill-heap.md),
+[try-misses-repeated-expression](try-misses-repeated-expression.md), [finals-before-rules-start](finals-before-rules-start.md), [first-queries-hang-hub](first-queries-hang-hub.md), [flat-flood](flat-flood.md),
+and the newest changes to `#Fields` lines, to rules' labels and to a new site's retirement. Most of the fixes to the fleet were only read.
+
+**Parts that have had no hunt since ace37b75:** sorted record files, panes, full disks, the packages, replacing the authority, and compacted topics.
