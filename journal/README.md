@@ -170,6 +170,8 @@ Older entries use [older names of classes](class-names.md).
 - [pages-of-each-rule](pages-of-each-rule.md): one table of rules, faults and pages.
 - [recovered-work](recovered-work.md): what was kept of the work that did not land.
 - [review-of-file-handling](review-of-file-handling.md): a review of syncs, drafts and dropped errors.
+- [history-checks](history-checks.md): two checks of the recorded histories.
+- [open-leads](open-leads.md): leads that nobody has settled.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -262,6 +264,7 @@ Older entries use [older names of classes](class-names.md).
 - [shipper-out-of-memory](shipper-out-of-memory.md): many logs, or a nightly gzip, stopped the shipper.
 - [short-link-outage-doubles-retry](short-link-outage-doubles-retry.md): a retry counted twice after a link broke for 2 s.
 - [shipper-restart-forgets-fields](shipper-restart-forgets-fields.md): a restart forgot a header whose file was gone.
+- [late-line-forgets-new-fields](late-line-forgets-new-fields.md): a late line brought an old header back.
 
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
@@ -428,6 +431,7 @@ Older entries use [older names of classes](class-names.md).
 - [roll-up-refuses-case](roll-up-refuses-case.md): the roll-up refused a sum of CASE.
 - [stand-in-taken-for-answer](stand-in-taken-for-answer.md): a stand-in was taken for an answer.
 - [write-off-mixes-reads](write-off-mixes-reads.md): a write-off between the finals of two parts.
+- [try-misses-repeated-expression](try-misses-repeated-expression.md): one bad record left every site out of an answer.
 
 **Bugs in alerts**
 - [ended-incident-pages-again](ended-incident-pages-again.md): an incident that was over paged again.
@@ -440,6 +444,7 @@ Older entries use [older names of classes](class-names.md).
 - [rule-merges-its-groups](rule-merges-its-groups.md): keys were told by their names.
 - [rule-true-of-no-records](rule-true-of-no-records.md): a rule fired at the start of each window.
 - [sliding-rules](sliding-rules.md): two slips with sliding rules.
+- [finals-before-rules-start](finals-before-rules-start.md): a rule never saw the first finals after a hub's start.
 
 **Bugs in the Kafka consumer**
 - [kafka-backlog-fills-heap](kafka-backlog-fills-heap.md): a compressed backlog filled a member's heap.
@@ -480,6 +485,7 @@ Older entries use [older names of classes](class-names.md).
 - [slow-queries-hold-up-pages](slow-queries-hold-up-pages.md): one customer's slow standing queries made pages late.
 - [slow-questions-keep-others-out](slow-questions-keep-others-out.md): one customer's slow questions kept the operator out.
 - [stale-file-retires-authority](stale-file-retires-authority.md): replacing the authority locked out a site that the file lacked.
+- [large-statements-fill-heap](large-statements-fill-heap.md): large statements, sent together, stopped a hub.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.
