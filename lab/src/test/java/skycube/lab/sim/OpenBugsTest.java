@@ -117,6 +117,23 @@ class OpenBugsTest {
                 .isTrue();
     }
 
+    @Test
+    @KnownBug(value = "only the newest 1,000 deletions are remembered by name", failsWith = "the newer query")
+    void aDeletionByNameThatIsRepeatedAfterAThousandOthersSparesANewerQuery() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
+        for (int number = 0; number <= 1_000; number++) {
+            String name = "q" + number;
+            hubs.put(EAST, name, COUNT);
+            hubs.call(EAST, (hub, now) -> hub.delete(name, OptionalLong.empty(), now));
+        }
+        hubs.run(70);
+        hubs.put(EAST, "q0", COUNT);
+
+        hubs.call(EAST, (hub, now) -> hub.delete("q0", OptionalLong.empty(), now));
+
+        assertThat(hubs.hub(EAST).query("q0")).as("the newer query").isPresent();
+    }
+
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
     @Test
     @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")
