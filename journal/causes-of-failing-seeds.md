@@ -49,3 +49,17 @@ These are [known issues](../docs/known-issues.md). The checker excuses none, but
 
 Seeds 4001201 to 4002400 ran with all mends but that for 4002048, and checked 2.2 million answers. Four failed: 4001531, 4001636, 4002048 and 4002224. No final differed or changed, and no bound was false.
 Each of the four had a cause that had not been seen before, so more seeds will probably find more.
+
+## A later run
+
+After the fixes of the catalog and of a site's standing, 47 of the seeds above and in [the earlier list](new-seeds-after-the-vote.md) ran again, and 3,219 new ones:
+5000001 to 5001500, 5100001 to 5101500, and the 219 from 6000001 to 6005999 that hide a hub with one of two sites. None gave a wrong answer.
+Eleven failed. They were sorted by their messages, and not traced further.
+
+| seeds | kind |
+| --- | --- |
+| 3000039, 4000842, 4000861, 5001008 | a new query whose two copies are gone |
+| 3003827, 3004172, 4001190, 5000097, 5100624 | `after` a final that the hub cannot make |
+| 4001636, 5000564 | 410 after a write-off. The second has six sites, and probably met the limit of five that a claim names |
+
+In 5000097, two write-offs were asked of different hubs, and each waited for the other. The reply and the manual now say that they add up only at one hub.
