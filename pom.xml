@@ -155,7 +155,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
+          <!-- The compiler of JDK 25.0.3 can crash when it inlines Tampering's proxies (journal/compiler-crash.md). -->
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+            -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,skycube.lab.sim.Tampering::*
             -Djava.util.concurrent.ForkJoinPool.common.parallelism=${test.threads}</argLine>
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -172,6 +172,7 @@ Older entries use [older names of classes](class-names.md).
 - [review-of-file-handling](review-of-file-handling.md): a review of syncs, drafts and dropped errors.
 - [history-checks](history-checks.md): two checks of the recorded histories.
 - [open-leads](open-leads.md): leads that nobody has settled.
+- [check-after-the-fixes](check-after-the-fixes.md): the checks after the fixes for 0.3.0.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
@@ -513,3 +514,4 @@ Older entries use [older names of classes](class-names.md).
 - [folder-walk-meets-draft](folder-walk-meets-draft.md): a test failed when a draft was renamed.
 - [parquet-archive-stops-at-quiet-minute](parquet-archive-stops-at-quiet-minute.md): a repeated Parquet export stopped for good at a quiet minute.
 - [search-misses-round-number](search-misses-round-number.md): a search missed a whole number that was a double.
+- [compiler-crash](compiler-crash.md): the tests' JVM crashed now and then.

@@ -141,6 +141,14 @@ class RuleTraitsTest {
                 .isFalse();
     }
 
+    @Test
+    @KnownBug(value = "a ratio of groups to records counts as an upper limit", failsWith = "to be false")
+    void soIsALowerLimitOnTheGroupsForEachRecord() throws Exception {
+        assertThat(hasUpperLimit("""
+                SELECT domain FROM (SELECT domain, path, count(*) AS n FROM requests GROUP BY ALL)
+                GROUP BY domain HAVING count(*) / sum(n) > 0.4""")).isFalse();
+    }
+
     private static boolean hasUpperLimit(String sql) throws InterruptedException {
         CutQuery cut = Oracle.standingCut(sql);
         return cut.hasOuter()

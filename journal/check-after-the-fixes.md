@@ -1,0 +1,16 @@
+# The checks after the fixes for 0.3.0
+
+All ran on one crowded machine of 32 cores, beside other tests.
+
+| check | commit | result |
+| --- | --- | --- |
+| The outside scripts of the bugs known at ace37b75, the one on alerts, and the opening of that release's data | 069e9317 | 85 of 85 pass |
+| The same scripts, earlier | 9b58b6e7 | `stream-skips-final-after-flood` failed by a regression, since mended. `slow-queries-hold-up-pages` failed on starved cores. `low-traffic-rule-pages-falsely` met [its own race](pages-of-each-rule.md#a-race-in-a-script) |
+| The outside scripts of bugs mended before | 9b58b6e7 | 133 of 141 pass. Five lacked a program, and pass with it at e2126d8a. `APART=1 put-after-delete` and `pane-of-lost-fork` expect success where [a deletion](deleted-query-returns.md) and [an old record](starts-on-old-disks.md) now wait. The flood on disks of 160 MB [fails now and then](small-disk-never-final.md), as at ace37b75 |
+| The test of [a power cut amid sorting](folder-walk-meets-draft.md) | 22b48d10 or just after | 30 of 30 in a row |
+| The lab's tests | bd64c347 | `ForgedFleetTest`, `RestoredSiteTest` and `SnapshotOrPowerCutTest` failed, each by one of the fixes |
+| The whole suite | 74b1e604 | passed |
+| The whole suite | 069e9317 | [a JVM crashed](compiler-crash.md) |
+| `lab/check/run thresholds` | before 24c14e72 | Seed 70312 passed. 70311 lacked `final` four times, twice as a hub restarted. 70313 missed a refresh. Neither is traced |
+| Twelve recorded histories, with [a checker that is not approved](history-checks.md) | 6e0c1f25 | No lost record and no wrong value. `power` 7703, `clocks` 7708 and `crowd` 7711 passed. `calm` 7707 and `old-disks` 7704 had [questions that lacked every site](question-lacks-every-site.md). `storm` 9102 and 7701, `write-off` 7702, `regions` 7705, `missed-change` 7706, `hubs` 7709 and `links` 7710 failed on cursors over lost disks, late marks, slow replies or [open leads](open-leads.md) |
+| The simulator | | [4 of 3,219 new seeds fail](causes-of-failing-seeds.md), none with a wrong answer |
