@@ -108,6 +108,9 @@ public final class ControlMessageCodec {
                 .forEach((site, log) -> out.addLogsBuilder()
                         .setLog(SealDigestHistoryCodec.toProto(site, log.digestHistory()))
                         .setLossEpoch(log.lossEpoch()));
+        votes.retirements()
+                .forEach((site, until) ->
+                        out.addRetirementsBuilder().setSite(site).setUntil(until));
         return out.build().toByteArray();
     }
 
@@ -119,13 +122,16 @@ public final class ControlMessageCodec {
                     SealDigestHistoryCodec.trailOf(one.getLog().getTrail());
             logs.put(one.getLog().getSite(), new VoterState.WitnessedLog(one.getLossEpoch(), digestHistory));
         }
+        var retirements = new TreeMap<String, Long>();
+        in.getRetirementsList().forEach(one -> retirements.put(one.getSite(), one.getUntil()));
         return new VoterState.Stored(
                 in.getVersion(),
                 in.getFleetDigest(),
                 motionIf(in.hasPromised(), in.getPromised()),
                 motionIf(in.hasAccepted(), in.getAccepted()),
                 claimsOf(in.getClaims()),
-                logs);
+                logs,
+                retirements);
     }
 
     private static Proto.Vote toProto(VoteReply.Vote vote) {

@@ -9,7 +9,7 @@ import skycube.wire.vote.Ballot;
  * can invent neither a ballot nor a version.
  *
  * @param fleetDigest names the version that is to be replaced
- * @param next is empty in the first phase, and the proposed version in the second
+ * @param next is the proposed version, or empty until the hub has chosen one
  */
 public record FleetMotion(long fleetDigest, Ballot ballot, Optional<Fleet> next, EntryProof proof) {
     /** No catalog entry begins with this byte, so a version that was only proposed cannot pass for a decided one. */

@@ -13,7 +13,10 @@ public sealed interface VoteRequest {
     /** Asks the voter to record that those windows may be final under that version of the fleet. */
     record Claim(long id, long fleetDigest, FinalWindowClaims claims) implements VoteRequest {}
 
-    /** The first phase of Paxos. A voter that grants it takes no more claims under that version, and hands over all it has. */
+    /**
+     * The first phase of Paxos. A voter that grants it takes no more claims under that version, and hands over all it has. A site that
+     * is to retire gets it a second time, with the next version, which it notes but does not yet accept.
+     */
     record Fence(long id, FleetMotion motion) implements VoteRequest {}
 
     /** The second phase of Paxos. Its motion has the next version. */

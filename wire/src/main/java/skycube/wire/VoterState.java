@@ -1,5 +1,7 @@
 package skycube.wire;
 
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,14 +22,15 @@ public final class VoterState {
     /** @param lossEpoch names the site's newest accepted loss when the trail began, or is 0 */
     record WitnessedLog(long lossEpoch, SealDigestHistory digestHistory) {}
 
-    /** The promise and the proposal belong to the version with that number and digest. */
+    /** The promise, the proposal and the retirements belong to the version with that number and digest. */
     record Stored(
             long version,
             long fleetDigest,
             Optional<FleetMotion> promised,
             Optional<FleetMotion> accepted,
             FinalWindowClaims claims,
-            SortedMap<String, WitnessedLog> logs) {}
+            SortedMap<String, WitnessedLog> logs,
+            SortedMap<String, Long> retirements) {}
 
     private final SortedMap<String, WitnessedLog> logs = new TreeMap<>();
     private long version;
@@ -35,6 +38,9 @@ public final class VoterState {
     private Optional<FleetMotion> promised = Optional.empty();
     private Optional<FleetMotion> accepted = Optional.empty();
     private FinalWindowClaims claims = FinalWindowClaims.NONE;
+
+    /** It is replaced and never changed, since other threads read it. */
+    private SortedMap<String, Long> retirements = new TreeMap<>();
     /** A fleet's digest takes long to work out. */
     private Optional<Fleet> digested = Optional.empty();
 
@@ -50,17 +56,22 @@ public final class VoterState {
         };
     }
 
-    /** The successor of that version which this voter has accepted. It may have been decided without the voter hearing of it. */
-    public Optional<Fleet> acceptedAfter(Fleet present) {
-        return accepted.flatMap(FleetMotion::next).filter(_ -> present.version() == version);
+    /**
+     * By site, the earliest {@code until} in any successor of that version that a hub has shown this voter. Any of them may have been decided
+     * without the voter hearing of it, even if it has accepted another since.
+     */
+    public Map<String, Long> retirementsProposedAfter(Fleet present) {
+        return present.version() == version ? Collections.unmodifiableMap(retirements) : Map.of();
     }
 
     public FinalWindowClaims claims() {
         return claims;
     }
 
-    public void write(ByteWriter out) {
-        out.bytes(ControlMessageCodec.encode(new Stored(version, fleetDigest, promised, accepted, claims, logs)));
+    /** @param isFormat9 format 8 has no room for retirements, so only those of the last two motions outlast a restart */
+    public void write(ByteWriter out, boolean isFormat9) {
+        out.bytes(ControlMessageCodec.encode(new Stored(
+                version, fleetDigest, promised, accepted, claims, logs, isFormat9 ? retirements : new TreeMap<>())));
     }
 
     public static VoterState read(ByteReader in) {
@@ -72,6 +83,9 @@ public final class VoterState {
         votes.accepted = stored.accepted;
         votes.claims = stored.claims;
         votes.logs.putAll(stored.logs);
+        votes.retirements = stored.retirements;
+        stored.promised.ifPresent(votes::noteRetirements);
+        stored.accepted.ifPresent(votes::noteRetirements);
         return votes;
     }
 
@@ -87,6 +101,7 @@ public final class VoterState {
             fleetDigest = digest;
             promised = Optional.empty();
             accepted = Optional.empty();
+            retirements = new TreeMap<>();
         }
     }
 
@@ -104,6 +119,7 @@ public final class VoterState {
     private VoteReply onFence(long id, FleetMotion motion) {
         return refusal(id, motion).orElseGet(() -> {
             promised = Optional.of(motion);
+            noteRetirements(motion);
             return new VoteReply.Vote(id, Verdict.GRANTED, version, Optional.empty(), accepted, claims);
         });
     }
@@ -113,8 +129,18 @@ public final class VoterState {
             promised = promised.filter(fence -> fence.ballot().equals(motion.ballot()))
                     .or(() -> Optional.of(motion));
             accepted = Optional.of(motion);
+            noteRetirements(motion);
             return plain(id, Verdict.GRANTED);
         });
+    }
+
+    private void noteRetirements(FleetMotion motion) {
+        var earliest = new TreeMap<>(retirements);
+        motion.next().stream()
+                .flatMap(next -> next.sites().stream())
+                .filter(site -> site.until() < Long.MAX_VALUE)
+                .forEach(site -> earliest.merge(site.name(), site.until(), Math::min));
+        retirements = earliest;
     }
 
     private Optional<VoteReply> refusal(long id, FleetMotion motion) {

@@ -160,7 +160,7 @@ class VoterStateTest {
         VoteReply reply =
                 votes.apply(ControlMessageCodec.decodeRequest(ControlMessageCodec.encode(request)), Optional.of(fleet));
         var out = new ByteWriter();
-        votes.write(out);
+        votes.write(out, true);
         votes = VoterState.read(new ByteReader(out.toArray()));
         return ControlMessageCodec.decodeReply(ControlMessageCodec.encode(reply));
     }

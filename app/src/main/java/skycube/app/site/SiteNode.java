@@ -130,7 +130,7 @@ final class SiteNode {
                 () -> log.catalog()
                         .fleet()
                         .filter(fleet -> fleet.conflictWith(firstSchema).isEmpty()),
-                log::acceptedFleet,
+                log::proposedRetirements,
                 log::append);
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, standing::append);
         log.refuseBatchesBy(new OutdatedBatchRule(schema, service));

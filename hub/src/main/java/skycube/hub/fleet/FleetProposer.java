@@ -2,11 +2,9 @@ package skycube.hub.fleet;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.fleet.OpenProposals.State;
@@ -42,9 +40,6 @@ final class FleetProposer {
     private @Nullable PaxosRound attempt;
     /** The highest ballot that a voter is known to have promised under the present version. */
     private Optional<Ballot> fence = Optional.empty();
-
-    /** The ballots under the present version that were stuck at one of several retiring sites. Another may have accepted them. */
-    private final Set<Ballot> abandoned = new HashSet<>();
 
     private boolean hasRetiringSiteFailed;
     private long purposeSince;
@@ -99,9 +94,6 @@ final class FleetProposer {
     Optional<Fleet> poll(Now now) {
         followPurpose(now);
         if (attempt != null && attempt.isStuckAtRetiringSite(now)) {
-            if (attempt.retiresSeveralSites()) {
-                abandoned.add(attempt.ballot());
-            }
             attempt = null;
             hasRetiringSiteFailed = true;
         }
@@ -115,14 +107,7 @@ final class FleetProposer {
             fence = Optional.of(ballot);
             consent.onNewBallot();
             attempt = new PaxosRound(
-                    active,
-                    ballot,
-                    Set.copyOf(abandoned),
-                    electorate(),
-                    claims::areKnownTo,
-                    links.voters(),
-                    parts.signer(),
-                    now);
+                    active, ballot, electorate(), claims::areKnownTo, links.voters(), parts.signer(), now);
         }
         if (attempt != null
                 && open.consent()
@@ -140,7 +125,6 @@ final class FleetProposer {
         var present = new Purpose(active.digest(), open.state(), open.versions());
         if (!present.equals(purpose)) {
             fence = fence.filter(_ -> present.fleetDigest == purpose.fleetDigest);
-            abandoned.removeIf(_ -> present.fleetDigest != purpose.fleetDigest);
             purpose = present;
             hasRetiringSiteFailed = false;
             purposeSince = now.elapsed();

@@ -25,9 +25,9 @@ import skycube.wire.vote.FinalWindowClaims;
  * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters
  * grant no more claims under it, and collects the claims that they hold. Its second has them accept the successor.
  *
- * <p>A site that the successor retires sooner accepts it before any other is asked to. So no ballot can decide on a retirement of which
- * that site has not heard, and the site gives no receipt for a record that the retirement would leave uncounted. That includes a new site
- * which is no voter yet, although its acceptance counts towards no quorum.
+ * <p>In between, each site that the successor retires sooner is shown it, and notes that in its log. So no ballot can find a retirement
+ * accepted of which that site has not heard, and the site gives no receipt for a record that the retirement would leave uncounted. That
+ * includes a new site which is no voter yet.
  */
 final class PaxosRound {
     private static final long RESEND_MILLIS = 700;
@@ -40,7 +40,7 @@ final class PaxosRound {
     private final Fleet present;
     private final VoterLinks links;
     private final CatalogSigner signer;
-    private final Set<Ballot> abandoned;
+
     private final Electorate electorate;
     private final Predicate<Map<String, FinalWindowClaims>> knowAllClaims;
     private final FleetMotion fence;
@@ -51,25 +51,24 @@ final class PaxosRound {
     private final Set<String> accepting = new TreeSet<>();
     private Optional<FleetMotion> acceptedEarlier = Optional.empty();
     private Optional<Fleet> chosen = Optional.empty();
-    private List<String> acceptingFirst = List.of();
+
+    /** The sites that the chosen version retires sooner, and that have yet to note it. */
+    private final Set<String> unaware = new TreeSet<>();
+
     private long chosenAt;
     private VoteRequest request;
     private long sentAt = Now.LONG_AGO;
 
-    /**
-     * @param abandoned earlier ballots of this hub that ended before it had asked any but the retiring sites, and so decided nothing
-     * @param knowAllClaims whether the voters that hold those claims are enough to know of every claim
-     */
+    /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
     PaxosRound(
             ActiveFleet active,
             Ballot ballot,
-            Set<Ballot> abandoned,
             Electorate electorate,
             Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
             VoterLinks links,
             CatalogSigner signer,
             Now now) {
-        this.abandoned = abandoned;
+
         this.links = links;
         this.signer = signer;
         this.knowAllClaims = knowAllClaims;
@@ -87,17 +86,20 @@ final class PaxosRound {
     void onVote(String site, VoteReply.Vote vote) {
         if (vote.id() != request.id()
                 || vote.verdict() != VoteReply.Verdict.GRANTED
-                || !(electorate.voters().contains(site) || acceptingFirst.contains(site))) {
+                || !addressees().contains(site)) {
             return;
         }
-        if (chosen.isPresent()) {
-            boolean isOthersTurn = accepting.add(site) && acceptingFirst.contains(site) && !awaitsRetiringSite();
-            sentAt = isOthersTurn ? Now.LONG_AGO : sentAt;
+        if (!unaware.isEmpty()) {
+            unaware.remove(site);
+            if (unaware.isEmpty()) {
+                beginNextPhase();
+            }
+        } else if (chosen.isPresent()) {
+            accepting.add(site);
         } else if (vote.accepted().map(this::isGenuine).orElse(true)) {
             fenced.put(site, vote.claims());
             acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
                     .flatMap(Optional::stream)
-                    .filter(motion -> !abandoned.contains(motion.ballot()))
                     .max(Comparator.comparing(FleetMotion::ballot));
         }
     }
@@ -112,33 +114,32 @@ final class PaxosRound {
         if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
             chosen = acceptedEarlier.flatMap(FleetMotion::next).or(() -> Optional.of(choice.apply(fenced)));
             chosenAt = now.elapsed();
-            acceptingFirst = acceptedEarlier.isPresent()
-                    ? List.of()
-                    : chosen.orElseThrow().sitesRetiringSoonerThanIn(present);
-            request = new VoteRequest.Accept(
-                    request.id() + 1, signer.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen)));
-            sentAt = Now.LONG_AGO;
+            if (acceptedEarlier.isEmpty()) {
+                unaware.addAll(chosen.orElseThrow().sitesRetiringSoonerThanIn(present));
+            }
+            beginNextPhase();
         }
         if (now.since(sentAt) >= RESEND_MILLIS) {
             sentAt = now.elapsed();
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
-        return chosen.filter(_ -> !awaitsRetiringSite()
-                && isDecidedBy(
-                        electorate.voters().stream().filter(accepting::contains).toList(), mayOverride));
+        return chosen.filter(_ -> unaware.isEmpty() && isDecidedBy(accepting, mayOverride));
     }
 
-    /** Whether a site has failed to accept its own retirement in time. Only another ballot can then end the vote. */
+    /** Whether a site has failed to note its own retirement in time. Only another ballot can then end the vote. */
     boolean isStuckAtRetiringSite(Now now) {
-        return awaitsRetiringSite() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
+        return !unaware.isEmpty() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
     }
 
-    boolean retiresSeveralSites() {
-        return acceptingFirst.size() > 1;
+    private void beginNextPhase() {
+        FleetMotion motion = signer.sign(FleetMotion.unsigned(fence.fleetDigest(), ballot(), chosen));
+        long id = request.id() + 1;
+        request = unaware.isEmpty() ? new VoteRequest.Accept(id, motion) : new VoteRequest.Fence(id, motion);
+        sentAt = Now.LONG_AGO;
     }
 
-    private boolean awaitsRetiringSite() {
-        return !accepting.containsAll(acceptingFirst);
+    private Collection<String> addressees() {
+        return unaware.isEmpty() ? electorate.voters() : unaware;
     }
 
     /** A voter that stays is waited for even if it is out of reach, since this hub may have only just started. */
@@ -156,10 +157,9 @@ final class PaxosRound {
 
     private List<String> awaited(Now now) {
         Set<String> replied = chosen.isPresent() ? accepting : fenced.keySet();
-        return (awaitsRetiringSite() ? acceptingFirst : electorate.voters())
-                .stream()
-                        .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
-                        .toList();
+        return addressees().stream()
+                .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
+                .toList();
     }
 
     private boolean isGenuine(FleetMotion accepted) {

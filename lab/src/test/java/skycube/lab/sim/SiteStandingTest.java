@@ -9,6 +9,7 @@ import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.SiteLocation;
@@ -72,7 +73,7 @@ class SiteStandingTest {
     @Test
     void aSiteThatIsCutOffDuringTheVoteIsNotRetiredAndFinalsGoOn() {
         hubs.put(EAST, "rest", COUNT + " WHERE site <> 's2'");
-        whenFirstSent(VoteRequest.Fence.class, () -> hubs.separate("s2", "east", "west"));
+        whenFirstSent(VoteRequest.Fence.class::isInstance, () -> hubs.separate("s2", "east", "west"));
 
         assertThat(retireS2(at(300))).isInstanceOf(ChangeOutcome.Unsettled.class);
         hubs.runUntil(70);
@@ -92,9 +93,10 @@ class SiteStandingTest {
     }
 
     @Test
-    @KnownBug(value = "only the hub that proposed it knows that the version was not decided", failsWith = "its until")
     void norIfTheOtherHubHasToEndThatVote() {
-        whenFirstSent(VoteRequest.Accept.class, () -> hubs.world().timeline().after(1_000, hubs.machine(EAST)::kill));
+        whenFirstSent(
+                SiteStandingTest::showsNextVersion,
+                () -> hubs.world().timeline().after(1_000, hubs.machine(EAST)::kill));
         retireS1AndS2ByOneFileAndCutS2Off();
 
         assertThat(hubs.hub(WEST).fleet().site("s2").orElseThrow().until())
@@ -168,17 +170,23 @@ class SiteStandingTest {
         assertThat(s2().writeOff()).isEmpty();
     }
 
-    private void whenFirstSent(Class<? extends VoteRequest> kind, Runnable fault) {
+    private static boolean showsNextVersion(VoteRequest request) {
+        return request instanceof VoteRequest.Accept
+                || (request instanceof VoteRequest.Fence fence
+                        && fence.motion().next().isPresent());
+    }
+
+    private void whenFirstSent(Predicate<VoteRequest> isMeant, Runnable fault) {
         var wasSent = new AtomicBoolean();
         hubs.world().network().addTap((_, _, bytes, _) -> {
-            if (LostMotions.requestIn(bytes).filter(kind::isInstance).isPresent() && !wasSent.getAndSet(true)) {
+            if (LostMotions.requestIn(bytes).filter(isMeant).isPresent() && !wasSent.getAndSet(true)) {
                 fault.run();
             }
         });
     }
 
     private void retireS1AndS2ByOneFileAndCutS2Off() {
-        whenFirstSent(VoteRequest.Fence.class, () -> hubs.separate("s2", "east", "west"));
+        whenFirstSent(VoteRequest.Fence.class::isInstance, () -> hubs.separate("s2", "east", "west"));
         ClusterLayout file = hubs.world().layout();
         for (String name : List.of("s1", "s2")) {
             file = TopologyEdits.withUntil(file, name, at(300));

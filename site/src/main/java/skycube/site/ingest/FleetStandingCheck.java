@@ -2,6 +2,7 @@ package skycube.site.ingest;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,12 +19,12 @@ import skycube.wire.FleetSite;
  * {@link ServicePeriodCheck} deals with the records that surely do not count.
  *
  * @param fleet the newest version that the site has heard of
- * @param acceptedFleet the successor of that version for which the site has voted, which may or may not have been decided
+ * @param proposedRetirements by site, the earliest {@code until} that the next version may have
  */
 public record FleetStandingCheck(
         String site,
         Supplier<Optional<Fleet>> fleet,
-        Supplier<Optional<Fleet>> acceptedFleet,
+        Supplier<Map<String, Long>> proposedRetirements,
         Function<Submission, CompletableFuture<Outcome>> log) {
 
     public CompletableFuture<Outcome> append(Submission submission) {
@@ -33,7 +34,7 @@ public record FleetStandingCheck(
     }
 
     private Optional<String> doubtAbout(Submission submission) {
-        Optional<FleetSite> proposed = acceptedFleet.get().flatMap(next -> next.site(site));
+
         if (!(fleet.get().orElse(null) instanceof Fleet present)) {
             return Optional.empty(); // A new site saves records while it is cut off.
         }
@@ -42,7 +43,7 @@ public record FleetStandingCheck(
                     "the fleet has no site named %1$s, so no answer would count its records. Add it with `skycube apply site %1$s`"
                             .formatted(site));
         }
-        return proposed.map(FleetSite::until)
+        return Optional.ofNullable(proposedRetirements.get().get(site))
                 .filter(until -> until < member.until() && until <= latestBookingOf(submission))
                 .map(until -> "this site has yet to hear whether it is retired from " + Instant.ofEpochMilli(until));
     }

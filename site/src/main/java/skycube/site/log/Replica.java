@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,6 @@ import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
 import skycube.wire.ControlMessageCodec;
-import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
 import skycube.wire.vote.SealDigest;
@@ -42,7 +42,7 @@ final class Replica {
             long position,
             long sealedBefore,
             Catalog catalog,
-            Optional<Fleet> acceptedFleet,
+            Map<String, Long> proposedRetirements,
             HubCheckResults hubCheckResults,
             LogHistory history,
             long epochTerm,
@@ -72,7 +72,7 @@ final class Replica {
             0,
             0,
             Catalog.EMPTY,
-            Optional.empty(),
+            Map.of(),
             HubCheckResults.NONE,
             LogHistory.EMPTY,
             0,
@@ -217,7 +217,7 @@ final class Replica {
                 from.position(),
                 from.sealedBefore(),
                 from.catalog(),
-                from.acceptedFleet(),
+                from.proposedRetirements(),
                 from.hubCheckResults(),
                 from.history(),
                 from.epochTerm(),

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -33,7 +34,6 @@ import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
-import skycube.wire.Fleet;
 import skycube.wire.LogHistory;
 import skycube.wire.NodeInfo;
 import skycube.wire.SignedEntry;
@@ -184,9 +184,9 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().hubCheckResults();
     }
 
-    /** The successor of the catalog's fleet that this site has accepted, while it has not heard how the vote ended. */
-    public Optional<Fleet> acceptedFleet() {
-        return parts.replica.summary().acceptedFleet();
+    /** By site, the earliest {@code until} that the successor of the catalog's fleet may have. */
+    public Map<String, Long> proposedRetirements() {
+        return parts.replica.summary().proposedRetirements();
     }
 
     @Override

@@ -8,9 +8,12 @@ import static skycube.site.ingest.NdjsonReaderTest.NOW;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.site.SiteLog.ParseContext;
@@ -31,7 +34,7 @@ class FleetStandingCheckTest {
                     1)
             .founded(0);
 
-    private final VoterState votes = new VoterState();
+    private VoterState votes = new VoterState();
     private Optional<Fleet> fleet = Optional.empty();
 
     @Test
@@ -62,12 +65,34 @@ class FleetStandingCheckTest {
         assertThat(reachesLog("fra", NOW + 1_000)).isTrue();
     }
 
+    /** A third ballot may yet find the retirement accepted at other sites. */
+    @Test
+    void itDoesSoThroughARestartAlthoughItHasAcceptedAnotherVersionSince() throws IOException {
+        fleet = Optional.of(FOUNDED);
+        Fleet retiring = FOUNDED.with(FOUNDED.sites().getFirst().withTimes(Long.MIN_VALUE, NOW + 1_000));
+        votes.apply(new VoteRequest.Fence(1, motion(1, retiring)), fleet);
+        votes.apply(new VoteRequest.Accept(2, motion(2, FOUNDED)), fleet);
+
+        var checkpoint = new ByteWriter();
+        votes.write(checkpoint, true);
+        votes = VoterState.read(new ByteReader(checkpoint.toArray()));
+
+        assertThat(reachesLog("fra", NOW + 1_000)).isFalse();
+    }
+
+    private static FleetMotion motion(long round, Fleet next) {
+        return FleetMotion.unsigned(FOUNDED.digest(), new Ballot(round, 1), Optional.of(next.succeeding(FOUNDED, 2)));
+    }
+
     /** The log here never replies, so only a refusal completes. */
     private boolean reachesLog(String site, long time) throws IOException {
         byte[] line = GOOD.replaceFirst("\"ts\":\\d+", "\"ts\":" + time).getBytes(UTF_8);
         ParsedBody parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(line), NOW);
         var check = new FleetStandingCheck(
-                site, () -> fleet, () -> fleet.flatMap(votes::acceptedAfter), _ -> new CompletableFuture<>());
+                site,
+                () -> fleet,
+                () -> fleet.map(votes::retirementsProposedAfter).orElse(Map.of()),
+                _ -> new CompletableFuture<>());
         return !check.append(new Submission(null, parsed.batch(), List.of(), 0, new ParseContext(NOW, 0)))
                 .isDone();
     }

@@ -1,6 +1,7 @@
 package skycube.site.log.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
@@ -22,7 +23,6 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
-import skycube.wire.Fleet;
 import skycube.wire.FormatVersions;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
@@ -121,9 +121,9 @@ public final class LogState {
                 : votes.apply(request, catalog.fleet());
     }
 
-    /** See {@link VoterState#acceptedAfter}. */
-    public Optional<Fleet> acceptedFleet() {
-        return catalog.fleet().flatMap(votes::acceptedAfter);
+    /** See {@link VoterState#retirementsProposedAfter}. */
+    public Map<String, Long> proposedRetirements() {
+        return catalog.fleet().map(votes::retirementsProposedAfter).orElse(Map.of());
     }
 
     /** Any thread may ask. */
@@ -199,7 +199,7 @@ public final class LogState {
         history.write(out.varint(epochTerm));
         fingerprints.write(out);
         hubCheckResults.write(out);
-        votes.write(out);
+        votes.write(out, isFormat9());
         digests.write(out);
         leases.write(out);
         bodies.write(out);
