@@ -36,6 +36,24 @@ The same test moved the `since` of a site that ran without ever having had a lin
 | A new site saves nothing until it has heard a hub | A site is promised to save while it is cut off |
 | The site books those records into its first window, as late ones | It would work, but moves records between sealed slices, which nothing in the log or the cube can do yet. Not built |
 
+## Noting is not accepting
+
+The fault with several sites came from using one act for two purposes. A site's acceptance told the site, but it also told any later ballot that the version might be decided.
+Reading the code for this showed a second hole: a later ballot could overwrite what the site had accepted, and a third then find the retirement at other voters.
+
+Now each retiring site gets the fence a second time, with the chosen version in it. It notes the earliest `until` that it has been shown, apart from its vote, until the fleet has a new version.
+Only then is anybody asked to accept. The vote is plain Paxos again, and the list of abandoned ballots is gone.
+
+| option | why not |
+| --- | --- |
+| One retirement in each version | A file's edit could be refused after a part of it was made |
+| Mark the first acceptances as not binding | They would still overwrite, and be overwritten by, real ones |
+
+**Cost.** A checkpoint has the noted times once format 9 is confirmed. Before that, a restart keeps only those of the last fence and the last acceptance.
+
+**Tests.** `SiteStandingTest.norIfTheOtherHubHasToEndThatVote` was expected to fail. It now kills the hub after the first request that shows the version, since that is no longer an `Accept`.
+`FleetStandingCheckTest.itDoesSoThroughARestartAlthoughItHasAcceptedAnotherVersionSince` has the second hole.
+
 ## A lead of the same test
 
 A write-off that got 503 stayed noted after its site had returned, and a second outage could carry it out. It is now forgotten: `aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack`.
