@@ -11,6 +11,9 @@ All ran on one crowded machine of 32 cores, beside other tests.
 | The lab's tests | bd64c347 | `ForgedFleetTest`, `RestoredSiteTest` and `SnapshotOrPowerCutTest` failed, each by one of the fixes |
 | The whole suite | 74b1e604 | passed |
 | The whole suite | 069e9317 | [a JVM crashed](compiler-crash.md) |
+| The whole suite, in fresh clones | 15ffa7cf | passed twice, and once more in CI |
+| The outside scripts of bugs mended before | 15ffa7cf | 139 of 141 pass: all but the two that expect no wait |
+| The referee, beside the suite | 15ffa7cf | `steady` (seed 431672567) and `crashes` (1061397006) have no violation. `steady` missed its CPU target, with 3.08 for 2.2 |
 | `lab/check/run thresholds` | before 24c14e72 | Seed 70312 passed. 70311 lacked `final` four times, twice as a hub restarted. 70313 missed a refresh. Neither is traced |
 | Twelve recorded histories, with [a checker that is not approved](history-checks.md) | 6e0c1f25 | No lost record and no wrong value. `power` 7703, `clocks` 7708 and `crowd` 7711 passed. `calm` 7707 and `old-disks` 7704 had [questions that lacked every site](question-lacks-every-site.md). `storm` 9102 and 7701, `write-off` 7702, `regions` 7705, `missed-change` 7706, `hubs` 7709 and `links` 7710 failed on cursors over lost disks, late marks, slow replies or [open leads](open-leads.md) |
 | The simulator | | [4 of 3,219 new seeds fail](causes-of-failing-seeds.md), none with a wrong answer |
