@@ -3,6 +3,8 @@ package skycube.outer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,5 +83,14 @@ class PartLayoutTest {
         assertThat(new PartRows(part.rows(), cut.merges().getFirst(), false))
                 .toIterable()
                 .hasSize(3);
+    }
+
+    @Test
+    void readsTakeNoPartsToSaveBytesIfLaterReadsNeedThem() throws Exception {
+        String sql = IntStream.range(0, 16).mapToObj("""
+                        (SELECT domain, %1$d AS size, count(*) AS n, count(DISTINCT path) FROM requests
+                         WHERE bytes > %1$d * 10 GROUP BY 1 ORDER BY n DESC, domain LIMIT 2)"""::formatted).collect(Collectors.joining(" UNION ALL "));
+
+        new Oracle(100, 1).check(sql, sql);
     }
 }

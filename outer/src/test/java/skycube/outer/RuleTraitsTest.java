@@ -3,14 +3,12 @@ package skycube.outer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
-import skycube.testing.KnownBug;
 
 /** What alerts need to know of a rule is the same however it is spelled, and wherever it runs. */
 class RuleTraitsTest {
@@ -27,6 +25,16 @@ class RuleTraitsTest {
         true  | CASE WHEN count(*) < 100 THEN 1 ELSE 0 END = 1
         true  | count(*) < 100 * count(DISTINCT site)
             true  | ln(count(*)) < 5
+            false | atan(count(*)) > 1
+            true  | atan(count(*)) < 1
+            false | tanh(count(*) / 100 - 1) > 0.5
+            true  | exp(-count(*) / 100) > 0.5
+            false | exp(countif(status >= 500) / count(*)) < 2
+            false | pow(count(*), 2) > 100 AND cbrt(sum(bytes)) > 9 AND count(*) ** 0.5 > 3
+            true  | pow(count(*), -1) > 0.01
+            true  | pow(count(*) - 100, 2) > 100
+            true  | sin(count(*)) > 0
+            true  | count(*) % 2 = 1
             false | count(DISTINCT path) / count(*) > 0.9
             false | countif(status >= 500) > 0.01 * count(*) + 3 * sqrt(0.01 * count(*))
             false | ln(countif(status >= 500) + 1) > 2
@@ -70,6 +78,12 @@ class RuleTraitsTest {
                 "FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE EXISTS (FROM owners WHERE n %s price)",
                 "SELECT owner FROM " + HITS + " JOIN owners USING (domain) GROUP BY 1 HAVING sum(n) %s sum(price)",
                 "FROM " + HITS + " QUALIFY n %s avg(n) OVER () + stddev(n) OVER ()",
+                "SELECT domain, kind, v FROM " + HITS
+                        + ", LATERAL (VALUES ('all', n), ('half', n / 2)) t(kind, v) WHERE v %s 20",
+                "FROM " + HITS + " g, LATERAL (SELECT g.n * 2 AS x), LATERAL (SELECT x + 1 AS y) WHERE y %s 20",
+                "FROM " + HITS + ", LATERAL (SELECT owner FROM owners WHERE n %s price)",
+                "FROM " + HITS + ", LATERAL (SELECT owner FROM owners WHERE n %s price ORDER BY price LIMIT 1)",
+                "FROM (SELECT domain, unnest([n, n / 2]) AS v FROM " + HITS + ") WHERE v %s 20",
                 "FROM " + HITS + " QUALIFY n %s 0.5 * lag(n) OVER (ORDER BY domain)",
                 "SELECT site FROM requests GROUP BY 1 QUALIFY count(*) %s avg(count(*)) OVER ()",
                 "FROM " + HITS + " WHERE n %s (SELECT avg(n) FROM " + HITS + ")",
@@ -95,6 +109,7 @@ class RuleTraitsTest {
         who            ; SELECT domain IN (SELECT domain FROM owners) AS who, count(*) FROM requests GROUP BY 1
         who            ; SELECT if(place < 3, domain, '') AS who, sum(n) FROM (SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1) GROUP BY 1
         site metric    ; UNPIVOT (SELECT site, format_bytes(count(*)) AS volume FROM requests GROUP BY 1) ON volume INTO NAME metric VALUE v
+            site kind      ; SELECT site, kind, v FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (VALUES ('all', n), ('half', n / 2)) t(kind, v)
             site           ; SELECT site, note FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (SELECT n || ' failed' AS note)
             site           ; SELECT site, COLUMNS('^n$')::VARCHAR FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1)
             site           ; FROM (SELECT site, round(COLUMNS('^n$')) FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1))
@@ -128,25 +143,30 @@ class RuleTraitsTest {
     @CsvSource(delimiter = '|', textBlock = """
             true  | SELECT domain FROM requests LEFT JOIN meanings USING (status) GROUP BY 1 HAVING max(meaning) IS NULL
             false | FROM (SELECT site, countif(status = 500) AS e FROM requests GROUP BY 1) JOIN (SELECT region, site, count(*) AS n FROM requests GROUP BY ALL) USING (site) WHERE e / n > 0.1
+            false | FROM (SELECT site, countif(status < 500) AS ok, count(*) AS n FROM requests GROUP BY 1), LATERAL (VALUES (ok / n)) t(rate) WHERE rate < 0.9
             false | SELECT count(*) AS n FROM (SELECT domain FROM requests GROUP BY 1 HAVING countif(status = 500) > 9) HAVING n / (SELECT count(DISTINCT domain) FROM requests) > 0.1
             """)
     void keysThatMeanTheSameCountAlike(boolean isUpperLimit, String sql) throws Exception {
         assertThat(hasUpperLimit(sql)).isEqualTo(isUpperLimit);
     }
 
-    @Test
-    @KnownBug(value = "a function of unknown growth counts as an upper limit", failsWith = "to be false")
-    void aLowerLimitOnAnyRisingFunctionIsJudgedAtOnce() throws Exception {
-        assertThat(hasUpperLimit("SELECT domain FROM requests GROUP BY 1 HAVING atan(count(*)) > 1"))
-                .isFalse();
-    }
-
-    @Test
-    @KnownBug(value = "a ratio of groups to records counts as an upper limit", failsWith = "to be false")
-    void soIsALowerLimitOnTheGroupsForEachRecord() throws Exception {
-        assertThat(hasUpperLimit("""
-                SELECT domain FROM (SELECT domain, path, count(*) AS n FROM requests GROUP BY ALL)
-                GROUP BY domain HAVING count(*) / sum(n) > 0.4""")).isFalse();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | path | count(*) / sum(n) > 0.4 AND sum(n) > 20
+            false | path | round(100.0 * count(*) / greatest(sum(n), 1)) >= 40
+            false | path | count(DISTINCT path) / sum(n) > 0.4
+            false | path | sum(n) / count(*) > 200
+            true  | path | sum(n) / count(*) < 200
+            true  | path | sum(n) < 200 * count(*)
+            true  | path | countif(n < 9) / sum(n) > 0.4
+            true  | path | count(*) / 10 < 5
+            true  | site | count(*) / sum(n) > 0.01
+            """)
+    void theShareOfRecordsWithANewValueIsARatioAlsoIfASubqueryListsTheValues(
+            boolean isUpperLimit, String column, String having) throws Exception {
+        String sql =
+                "SELECT domain FROM (SELECT domain, %s, count(*) AS n FROM requests GROUP BY ALL) GROUP BY 1 HAVING %s";
+        assertThat(hasUpperLimit(sql.formatted(column, having))).isEqualTo(isUpperLimit);
     }
 
     private static boolean hasUpperLimit(String sql) throws InterruptedException {

@@ -2,6 +2,7 @@ package skycube.outer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,26 @@ class SureRowsTest {
                 SELECT site, median(latency_us) AS n FROM requests GROUP BY ROLLUP (site) HAVING n > 50 * %d
                 SELECT avg(p) AS n FROM (SELECT site, quantile_disc(latency_us, 0.5) AS p FROM requests GROUP BY 1) HAVING n > 50 * %d
                 SELECT site, avg(c) AS n FROM (SELECT site, status, count(*) AS c FROM requests GROUP BY ALL HAVING c > %d / 3) GROUP BY 1 HAVING n > 1
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) LEFT JOIN (SELECT domain, count(*) AS e FROM requests WHERE status >= 500 GROUP BY 1) USING (domain) WHERE n > %d
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) a LEFT JOIN (SELECT domain, site, count(*) AS e FROM requests WHERE status >= 500 GROUP BY ALL HAVING e > 1) b ON a.domain = b.domain WHERE n > %d
+                SELECT domain, coalesce(e, 0) + n AS n FROM (SELECT domain, site, count(*) AS e FROM requests WHERE status >= 500 GROUP BY ALL HAVING e > 1) RIGHT JOIN (SELECT domain, count(*) AS n FROM requests GROUP BY 1) USING (domain) WHERE coalesce(e, 0) >= %d / 10
+                SELECT domain, coalesce(n, 0) AS n, e FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) FULL JOIN (SELECT domain, count(*) AS e FROM requests WHERE status >= 500 GROUP BY 1) USING (domain) WHERE n > %d OR e > 5
+                SELECT domain, owner, coalesce(e, 0) AS n FROM owners LEFT JOIN (SELECT domain, count(*) AS e FROM requests WHERE status >= 500 GROUP BY 1) USING (domain) WHERE n >= %d / 10
+                SELECT count(*) AS n, sum(e), count(site) FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) LEFT JOIN (SELECT domain, site, count(*) AS e FROM requests WHERE status >= 500 GROUP BY ALL HAVING e > 1) USING (domain) WHERE n > %d
+                SELECT domain, n, if(b.domain IS NULL, 0, n) FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) LEFT JOIN (SELECT domain, count(*) AS e FROM requests WHERE status >= 500 GROUP BY 1) b USING (domain) WHERE b.domain IS NULL OR n > %d
+                SELECT owner, sum(n) AS n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) LEFT JOIN owners USING (domain) GROUP BY 1 HAVING sum(n) > %d
+                SELECT owner, count(*) AS n, sum(bytes), max(bytes), count(DISTINCT path) FROM owners LEFT JOIN requests USING (domain) GROUP BY 1 HAVING count(path) > %d
+                SELECT domain, count(path) AS n, count(*), count(owner) FROM owners FULL JOIN requests USING (domain) GROUP BY 1 HAVING n > %d
+                SELECT domain, kind, v AS n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1), LATERAL (VALUES ('all', n), ('half', n / 2)) t(kind, v) WHERE v > %d
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) g, LATERAL (SELECT g.n * 2 AS x), LATERAL (SELECT owner FROM owners WHERE x > price * %d)
+                SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY ln(n) DESC, 1 LIMIT 4
+                SELECT domain, count(DISTINCT latency_us) AS n FROM requests GROUP BY 1 HAVING atan(n) > atan(%d) ORDER BY n / 60 DESC, 1 LIMIT 6
+                SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING abs(n) > %d ORDER BY sum(bytes) / n / length(domain) DESC, 1 LIMIT 5
+                SELECT domain, median(latency_us) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY n * length(domain), 1 LIMIT 5
+                SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1 QUALIFY place <= 6 - %d / 10
+                SELECT domain, count(*) AS n FROM requests GROUP BY 1 QUALIFY dense_rank() OVER (PARTITION BY length(domain) ORDER BY n DESC) <= 6 - %d / 6
+                SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC, 1 LIMIT 3
+                SELECT site, r.status, count(path) AS n FROM meanings m LEFT JOIN requests r ON m.status = r.status GROUP BY ALL HAVING n <> %d
                 SELECT sum(c) AS n, max(c), min(c) FROM (SELECT domain, count(*) AS c FROM requests GROUP BY 1) WHERE c > %d
             SELECT site, count(*) AS n, countif(c > 9) FROM (SELECT site, domain, count(*) AS c FROM requests GROUP BY ALL) WHERE c > 2 GROUP BY site HAVING n > %d / 5
             """.lines();
@@ -75,10 +96,39 @@ class SureRowsTest {
         }
     }
 
+    /** Each has a count named n, in rows that the bounds cannot make sure. */
+    static Stream<String> queriesOnAbsence() {
+        return """
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) ANTI JOIN (SELECT domain, site, count(*) AS e FROM requests WHERE status >= 500 GROUP BY ALL HAVING e > 1) USING (domain)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) SEMI JOIN (SELECT domain, site, count(*) AS e FROM requests WHERE status >= 500 GROUP BY ALL HAVING e > 1) USING (domain)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) ANTI JOIN owners ON n > 200 * price
+                SELECT g.domain, n, n * price FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) g LEFT JOIN owners ON n > 50 * price
+                SELECT meaning, m.status, count(*) AS n, countif(path IS NULL) FROM meanings m LEFT JOIN requests USING (status) GROUP BY ALL
+                """.lines();
+    }
+
+    @ParameterizedTest
+    @MethodSource("queriesOnAbsence")
+    void aCountKeepsItsLowerBoundUnderAnyJoin(String sql) throws Exception {
+        var counts = new ArrayList<Row.Value>();
+        for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
+            var oracle = new Oracle(40, seed);
+            oracle.check(sql, sql);
+            oracle.sites.blur = new SplittableRandom(seed);
+            Answer answer = oracle.answer(sql);
+            Oracle.rowsOf(answer)
+                    .forEach(row -> counts.add(row.values().get(answer.columns().indexOf("n"))));
+        }
+
+        assertThat(counts)
+                .anyMatch(Row.Bounded.class::isInstance)
+                .noneMatch(count -> count instanceof Row.Bounded bounds && bounds.low() == null);
+    }
+
     @Test
-    @KnownBug(value = "the hub knows no worst rank by a value that does not add up", failsWith = "not to be empty")
-    void aRowThatSurelyLiesWithinALimitAtTheHubIsSureInAnyOrder() throws Exception {
+    @KnownBug(value = "bounds are not carried through DISTINCT", failsWith = "not to be empty")
+    void soIsOneUnderDistinct() throws Exception {
         aRowThatPassesByFarIsSureAndKeepsItsLowerBound(
-                "SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n > %d ORDER BY ln(n) DESC LIMIT 4");
+                "SELECT DISTINCT status AS n FROM requests GROUP BY status, site HAVING median(latency_us) > %d");
     }
 }

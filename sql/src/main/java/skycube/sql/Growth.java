@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,17 @@ public final class Growth {
         }
     }
 
-    /** A summand. Its degree is 0 if it is steady, and {@link #LINEAR} if it doubles with the traffic. */
-    private record Term(long degree, boolean isPositive) {}
+    /**
+     * A summand.
+     *
+     * @param degree 0 if it is steady, and {@link #LINEAR} if it doubles with the traffic
+     * @param degreeInShare what its degree counts as when it is divided by a total of records
+     */
+    private record Term(long degree, boolean isPositive, long degreeInShare) {
+        Term(long degree, boolean isPositive) {
+            this(degree, isPositive, degree);
+        }
+    }
 
     /**
      * One of the values that a CASE may give.
@@ -46,12 +56,24 @@ public final class Growth {
             return new Branch(constant == 0 ? Set.of() : Set.of(new Term(0, constant > 0)), constant, mayLapse);
         }
 
+        Set<Term> termsOver(Branch divisor) {
+            return divisor.degree() < LINEAR - 1
+                    ? terms
+                    : terms.stream()
+                            .map(term -> new Term(term.degreeInShare, term.isPositive))
+                            .collect(Collectors.toSet());
+        }
+
         long degree() {
             return terms.stream().mapToLong(Term::degree).max().orElse(0);
         }
     }
 
     private static final long LINEAR = 1_000;
+
+    /** By how much the degree of a number of groups is less than that of their records. */
+    private static final long LAG_OF_GROUPS = LINEAR / 2;
+
     private static final int MAX_BRANCHES = 64;
     private static final int MAX_TERMS = 64;
 
@@ -104,7 +126,8 @@ public final class Growth {
     }
 
     public Growth times(Growth other) {
-        return combined(other, (left, right) -> left * right, (left, right) -> product(left, right.terms.stream()));
+        return combined(
+                other, (left, right) -> left * right, (left, right) -> product(left.terms, right.terms.stream()));
     }
 
     /** A divisor goes by its fastest terms, so {@code errors / (hits + 1)} is a ratio. */
@@ -113,7 +136,7 @@ public final class Growth {
                 anyOf(divisor.branches.stream().filter(branch -> !branch.terms.isEmpty())),
                 (left, right) -> left / right,
                 (left, right) -> product(
-                        left,
+                        left.termsOver(right),
                         right.terms.stream()
                                 .filter(term -> term.degree == right.degree())
                                 .map(term -> new Term(-term.degree, term.isPositive))));
@@ -132,7 +155,7 @@ public final class Growth {
      */
     public Growth summed(int keys, boolean areRowsFew) {
         long ofRecords = LINEAR - 1 + keys;
-        long ofRows = areRowsFew ? ofRecords - LINEAR / 2 : ofRecords;
+        long ofRows = areRowsFew ? ofRecords - LAG_OF_GROUPS : ofRecords;
         LongUnaryOperator degree = own -> own <= 0 ? ofRows : own < LINEAR * 3 / 2 ? ofRecords : own;
         List<Branch> summands =
                 branches.stream().filter(branch -> !branch.terms.isEmpty()).toList();
@@ -141,6 +164,14 @@ public final class Growth {
                 .map(term -> new Term(degree.applyAsLong(term.degree), term.isPositive))
                 .collect(Collectors.toSet());
         return anyOf(Stream.of(new Branch(terms, null, summands.stream().anyMatch(Branch::mayLapse))));
+    }
+
+    /**
+     * For a count of groups of which each record may make a new one. Divided by a total of records, it is the share of those with
+     * a new value, and so a ratio like {@code count(DISTINCT path) / count(*)}.
+     */
+    public Growth asCountOfValues() {
+        return withTerms(term -> new Term(term.degree, term.isPositive, term.degree + LAG_OF_GROUPS));
     }
 
     /** A typical value of all rows. A row's own outgrows it, as it does their sum. */
@@ -152,19 +183,26 @@ public final class Growth {
     public Growth toThePowerOf(double exponent) {
         boolean isPositive =
                 branches.stream().flatMap(branch -> branch.terms.stream()).allMatch(Term::isPositive);
-        return isPositive
-                ? withDegrees(degree -> (long) Math.copySign(Math.ceil(Math.abs(degree) * exponent), degree))
-                : functionOf(List.of(this));
+        return isPositive ? withDegreesTimes(exponent) : functionOf(List.of(this));
+    }
+
+    /** For a function that always rises and keeps its argument's sign, such as {@code atan}. Its values may lie on either side of any limit. */
+    public Growth ofSlowlyRisingFunction() {
+        return withDegreesTimes(0.1).plus(STEADY).minus(STEADY);
+    }
+
+    private Growth withDegreesTimes(double factor) {
+        return withDegrees(degree -> (long) Math.copySign(Math.ceil(Math.abs(degree) * factor), degree));
     }
 
     private Growth withDegrees(LongUnaryOperator change) {
+        return withTerms(term -> new Term(change.applyAsLong(term.degree), term.isPositive));
+    }
+
+    private Growth withTerms(UnaryOperator<Term> change) {
         return anyOf(branches.stream()
                 .map(branch -> new Branch(
-                        branch.terms.stream()
-                                .map(term -> new Term(change.applyAsLong(term.degree), term.isPositive))
-                                .collect(Collectors.toSet()),
-                        null,
-                        branch.mayLapse)));
+                        branch.terms.stream().map(change).collect(Collectors.toSet()), null, branch.mayLapse)));
     }
 
     /** @param operator such as {@code <=} */
@@ -239,9 +277,12 @@ public final class Growth {
                 })));
     }
 
-    private static Stream<Term> product(Branch left, Stream<Term> right) {
-        return right.flatMap(one -> left.terms.stream()
-                .map(other -> new Term(one.degree + other.degree, one.isPositive == other.isPositive)));
+    private static Stream<Term> product(Set<Term> left, Stream<Term> right) {
+        return right.flatMap(one -> left.stream()
+                .map(other -> new Term(
+                        one.degree + other.degree,
+                        one.isPositive == other.isPositive,
+                        one.degreeInShare + other.degreeInShare)));
     }
 
     private Stream<Branch> lapsing(boolean mayLapse) {

@@ -1,10 +1,13 @@
 package skycube.outer.cut;
 
 import static skycube.outer.tree.Trees.childrenOf;
+import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.functionOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 
@@ -15,13 +18,22 @@ import skycube.outer.tree.DuckDbSyntaxService;
  * @param tables they must be finished
  */
 record AggregateBounds(
-        DuckDbSyntaxService syntax, RecordsRelation.Selection selection, GroupTableUnion tables, boolean isAligned) {
+        DuckDbSyntaxService syntax,
+        RecordsRead read,
+        RecordsRelation.Selection selection,
+        GroupTableUnion tables,
+        boolean isAligned) {
     Optional<Ends> of(JsonNode node) {
         if (new RankingWindowFunctions(syntax, selection).addsAllGroups(node)) {
             JsonNode summand = childrenOf(node).getFirst();
             return SiteAggregate.of(summand)
                     .filter(total -> total.merge() == OutputMergeRule.SUM)
                     .map(_ -> ofSum(node, summand, false, noLimit("BIGINT")));
+        }
+        if (RankingWindowFunctions.isAnyRank(node)) {
+            return new LimitTestWriter(syntax, selection, tables)
+                    .worstRank(elements(node.get("orders")))
+                    .map(worst -> new Ends(syntax.template("1"), worst, syntax.template("true"), true, true));
         }
         if (SiteAggregate.of(node).orElse(null) instanceof SiteAggregate total) {
             return Optional.of(ofTotal(node, total));
@@ -34,8 +46,19 @@ record AggregateBounds(
             return Optional.of(new Ends(node, node, syntax.template("_0 IS NOT NULL", node), true, false));
         }
         return Optional.of(node)
-                .filter(call -> functionOf(call).matches("count|count_star|countif"))
+                .filter(call -> functionOf(call).matches("count|count_star|countif") && onlyRises(call))
                 .map(call -> ofSum(call, call, !functionOf(call).equals("countif"), noLimit("BIGINT")));
+    }
+
+    /** An outer join's row without a record gives way to those with one, which may count otherwise, or in another group. */
+    private boolean onlyRises(JsonNode count) {
+        RecordsRelation.Records records = read.records();
+        return !records.areOptional()
+                || childrenOf(count).stream().anyMatch(read::isNullWithoutRecord)
+                || (records.joins().getLast().keepsRowsWithoutRecord()
+                        && Stream.of(List.of(count), selection.groups(), records.filters())
+                                .flatMap(List::stream)
+                                .noneMatch(read::usesRecords));
     }
 
     private Ends ofTotal(JsonNode value, SiteAggregate total) {

@@ -160,14 +160,15 @@ final class AggregationCutter {
             boolean isAllKnown = followsPart
                     && parts.texts().size() == 1
                     && bounds.stream().noneMatch(column -> column.kind() == CutQuery.Bounds.NONE);
-            if (isAllKnown
-                    || dependsOnOtherReads()
-                    || read.records().areOptional()
-                    || selection.distinct().isPresent()
-                    || hasUnnest()) {
+            if (isAllKnown || dependsOnOtherReads() || selection.distinct().isPresent() || hasUnnest()) {
                 return Optional.empty();
             }
-            var aggregates = new AggregateBounds(syntax, selection, tables, isAligned);
+            var aggregates = new AggregateBounds(
+                    syntax,
+                    read,
+                    selection,
+                    tables,
+                    isAligned && !read.records().areOptional());
             var endsWriter = new BoundsSqlWriter(
                     syntax,
                     value -> BoundsSqlWriter.needsNoTotals(value, selection.items()),
@@ -197,7 +198,7 @@ final class AggregationCutter {
         JsonNode isWithinLimit = selection
                 .limit()
                 .filter(_ -> !keepsPartsRows(folding))
-                .map(new LimitTestWriter(syntax, selection, tables)::write)
+                .map(limit -> new LimitTestWriter(syntax, selection, tables).write(limit, ends))
                 .orElseGet(() -> syntax.template("true"));
         JsonNode isListed = folding.prunes()
                 ? syntax.template("NOT _0", tables.mainTable().isRowInDoubt())

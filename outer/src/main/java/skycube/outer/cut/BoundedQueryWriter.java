@@ -65,11 +65,16 @@ final class BoundedQueryWriter {
     }
 
     Optional<BoundedQuery> of(JsonNode query) {
+        return of(query, false);
+    }
+
+    private Optional<BoundedQuery> of(JsonNode query, boolean isSubquery) {
         Optional<BoundedQuery> bounded = selections.get(query) instanceof OuterSqlFragment selection
                 ? selection.bounded().write(this::ofSubquery)
                 : Optional.ofNullable(others.get(query))
                         .flatMap(cut -> is(query, "SELECT_NODE")
-                                ? new BoundedSelectWriter(syntax, lineage, this, lineage.selectOf(query)).write(cut)
+                                ? new BoundedSelectWriter(syntax, lineage, this, lineage.selectOf(query))
+                                        .write(cut, isSubquery)
                                 : ofUnion(query, cut));
         bounded.ifPresent(known -> syntax.counted(known.query()));
         return bounded;
@@ -98,19 +103,21 @@ final class BoundedQueryWriter {
         if (!table.has("subquery") || !(syntax.columnsOf(table).orElse(null) instanceof List<TypedColumn> own)) {
             return Optional.empty();
         }
-        return of(table.at("/subquery/node"))
+        return of(table.at("/subquery/node"), true)
                 .filter(query -> query.firstEnd() == own.size())
-                .map(query -> {
-                    String name = "_b" + tables++;
-                    List<String> columns = IntStream.rangeClosed(0, query.sureColumn())
-                            .mapToObj(
-                                    place -> place < own.size() ? own.get(place).name() : name + "_" + place)
-                            .toList();
-                    return new BoundedTable(
-                            subqueryTable(query.query(), aliasOf(table).isEmpty() ? name : aliasOf(table), columns),
-                            query,
-                            columns);
-                });
+                .map(query -> named(table, own.stream().map(TypedColumn::name).toList(), query));
+    }
+
+    /** That query in the place of that table, whose own columns have those names. */
+    BoundedTable named(JsonNode table, List<String> own, BoundedQuery query) {
+        String name = "_b" + tables++;
+        List<String> columns = IntStream.rangeClosed(0, query.sureColumn())
+                .mapToObj(place -> place < own.size() ? own.get(place) : name + "_" + place)
+                .toList();
+        return new BoundedTable(
+                subqueryTable(query.query(), aliasOf(table).isEmpty() ? name : aliasOf(table), columns),
+                query,
+                columns);
     }
 
     private Optional<BoundedQuery> ofUnion(JsonNode union, JsonNode cut) {

@@ -15,28 +15,20 @@ import static skycube.outer.tree.Trees.modifier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import skycube.outer.cut.BoundedQueryWriter.BoundedTable;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /** Adds bounds to one SELECT that stands above the aggregations over the records. An instance is used once. */
 final class BoundedSelectWriter {
     private final DuckDbSyntaxService syntax;
-    private final ColumnLineage lineage;
     private final BoundedQueryWriter queries;
     private final ColumnLineage.Select select;
     private final KeyColumnClassifier keys;
+    private final BoundedFromWriter from;
     private final BoundsSqlWriter ofRows;
-    /** By the table as it was written. */
-    private final Map<JsonNode, BoundedTable> byTable = new IdentityHashMap<>();
-
-    private final List<BoundedTable> tables = new ArrayList<>();
 
     BoundedSelectWriter(
             DuckDbSyntaxService syntax,
@@ -44,27 +36,30 @@ final class BoundedSelectWriter {
             BoundedQueryWriter queries,
             ColumnLineage.Select select) {
         this.syntax = syntax;
-        this.lineage = lineage;
         this.queries = queries;
         this.select = select;
         keys = new KeyColumnClassifier(lineage);
-        ofRows = new BoundsSqlWriter(
-                syntax, this::isFixed, node -> ofColumn(node).or(() -> queries.ofSubquery(node)));
+        from = new BoundedFromWriter(syntax, lineage, queries, select);
+        ofRows = from.ofRows();
     }
 
-    /** @param cut the SELECT's outer SQL */
-    Optional<BoundedQuery> write(JsonNode cut) {
+    /**
+     * @param cut the SELECT's outer SQL
+     * @param isSubquery the query around it then takes its keys for certain
+     */
+    Optional<BoundedQuery> write(JsonNode cut, boolean isSubquery) {
         boolean isPlain = select.knowsAllItems()
                 && modifier(cut, "DISTINCT_MODIFIER").isEmpty()
                 && !containsOwn(cut.get("select_list"), Trees::isUnnest)
-                && isTraced(array(Lists.concat(Field.values(select.items()), select.where())));
+                && from.isTraced(array(Lists.concat(Field.values(select.items()), select.where())));
         // Further columns would shift the places of a later table's.
         boolean needsPlaces =
                 is(cut.get("from_table"), "JOIN") && contains(cut, node -> is(node, "POSITIONAL_REFERENCE"));
         return !isPlain || needsPlaces
                 ? Optional.empty()
-                : from(select.node().get("from_table"), cut.get("from_table"))
-                        .map(from -> write(with(cut, "from_table", from), isRowSure()));
+                : from.write(cut.get("from_table"))
+                        .filter(_ -> !isSubquery || !from.hasKeyInDoubt())
+                        .map(tables -> write(with(cut, "from_table", tables), from.isRowSure()));
     }
 
     private BoundedQuery write(JsonNode query, JsonNode isRowSure) {
@@ -72,7 +67,7 @@ final class BoundedSelectWriter {
                 ? ofRows
                 : new BoundsSqlWriter(
                         syntax,
-                        this::isFixed,
+                        from::isFixed,
                         node -> ofAggregate(node, isRowSure).or(() -> queries.ofSubquery(node)));
         List<Optional<Ends>> ends = Field.values(select.items()).stream()
                 .map(item -> keys.isKey(item) ? Optional.<Ends>empty() : writer.of(item))
@@ -92,83 +87,25 @@ final class BoundedSelectWriter {
         return new BoundedQuery(with(query, "select_list", items), ends, ends.size());
     }
 
-    /** A test that a row of the FROM clause surely counts, and in the group in which it is now. */
-    private JsonNode isRowSure() {
-        if (!select.groups().orElse(List.of()).stream().allMatch(this::isFixed)) {
-            return syntax.template("false");
-        }
-        // A row that a join gives has passed its fixed conditions, or was kept without a match.
-        List<JsonNode> conditions = Stream.concat(select.joinConditions().stream(), select.where().stream())
-                .filter(test -> !isFixed(test))
-                .toList();
-        return ofRows.and(
-                Lists.concat(tables.stream().map(BoundedTable::isSure).toList(), List.of(ofRows.surely(conditions))));
-    }
-
-    /** The FROM clause with bounds in its subqueries. It is empty if a row can be there for want of another. */
-    private Optional<JsonNode> from(JsonNode written, JsonNode cut) {
-        if (!ColumnLineage.readsRecords(written)) {
-            return Optional.of(cut)
-                    .filter(_ ->
-                            is(written, "EMPTY") || syntax.columnsOf(written).isPresent());
-        }
-        if (!is(written, "JOIN")) {
-            Optional<BoundedTable> table = queries.ofTable(written);
-            table.ifPresent(tables::add);
-            table.ifPresent(known -> byTable.put(written, known));
-            return table.map(BoundedTable::table);
-        }
-        String type = written.get("join_type").asText();
-        boolean onlyGainsRows = written.get("ref_type").asText().matches("REGULAR|CROSS|NATURAL")
-                && (type.equals("INNER")
-                        || (type.matches("LEFT|SEMI|ANTI")
-                                && !ColumnLineage.readsRecords(written.get("right"))
-                                && select.joinConditions().stream().allMatch(this::isFixed)));
-        return !onlyGainsRows
-                ? Optional.empty()
-                : Lists.eachOrNone(List.of("left", "right"), side -> from(written.get(side), cut.get(side)))
-                        .map(sides -> with(with(cut, "left", sides.getFirst()), "right", sides.getLast()));
-    }
-
     private JsonNode withoutFurtherColumns(JsonNode item) {
         if (!is(item, "STAR")) {
             return item;
         }
         ObjectNode star = item.deepCopy();
         String relation = star.get("relation_name").asText();
-        tables.stream()
+        from.tables().stream()
                 .filter(table -> relation.isEmpty() || relation.equalsIgnoreCase(aliasOf(table.table())))
                 .forEach(table -> table.furtherColumns().forEach(star.withArray("exclude_list")::add));
         return star;
     }
 
-    private boolean isTraced(JsonNode tree) {
-        return !containsOwn(
-                tree,
-                node -> is(node, "STAR")
-                        || is(node, "POSITIONAL_REFERENCE")
-                        || (is(node, "COLUMN_REF") && lineage.inputOf(node).isEmpty()));
-    }
-
-    private boolean isFixed(JsonNode value) {
-        return BoundsSqlWriter.needsNoTotals(value, select.items())
-                && isTraced(value)
-                && !contains(value, node -> lineage.inputOf(node).isPresent() && !keys.isKey(node));
-    }
-
-    private Optional<Ends> ofColumn(JsonNode node) {
-        return lineage.inputOf(node)
-                .flatMap(input ->
-                        Optional.ofNullable(byTable.get(input.table())).flatMap(table -> table.endsOf(input.place())));
-    }
-
     /** Any row can move a mean either way, so it has bounds only while it is known just which rows count. */
     private Optional<Ends> ofMean(JsonNode value, JsonNode isRowSure) {
         if (!Stream.concat(select.joinConditions().stream(), select.where().stream())
-                .allMatch(this::isFixed)) {
+                .allMatch(from::isFixed)) {
             return Optional.empty();
         }
-        return Lists.eachOrNone(tables, table -> table.query().listsAll())
+        return Lists.eachOrNone(from.tables(), table -> table.query().listsAll())
                 .flatMap(listsAll -> ofRows.of(value).filter(Ends::isNumber).map(ends -> {
                     JsonNode counts = ofRows.and(Lists.concat(listsAll, List.of(isRowSure, ends.hasValue())));
                     return ends.map(end -> syntax.template(
@@ -186,7 +123,8 @@ final class BoundedSelectWriter {
         }
         if (!name.matches("count|count_star|countif|sum|min|max")
                 || arguments.size() > 1
-                || (call.get("distinct").asBoolean() && !(name.equals("count") && isFixed(arguments.getFirst())))) {
+                || (call.get("distinct").asBoolean()
+                        && !(name.equals("count") && from.isFixed(arguments.getFirst())))) {
             return Optional.empty();
         }
         List<JsonNode> tests =
@@ -194,7 +132,7 @@ final class BoundedSelectWriter {
         JsonNode argument = arguments.isEmpty() || name.equals("countif") ? integer(1) : arguments.getFirst();
         return ofRows.of(argument)
                 .filter(ends -> !name.equals("sum") || ends.isNeverNegative())
-                .filter(_ -> !name.matches("min|max") || !isFixed(argument))
+                .filter(_ -> !name.matches("min|max") || !from.isFixed(argument))
                 .map(ends -> {
                     JsonNode counts = ofRows.and(List.of(isRowSure, ofRows.surely(tests), ends.hasValue()));
                     JsonNode end = with(call, "function_name", name.startsWith("count") ? "count" : name)

@@ -148,8 +148,8 @@ record BoundsSqlWriter(
             case "+", "-", "*", "/", "//" ->
                 reduced(operands, (left, right) -> ofArithmetic(value, left, right))
                         .filter(_ -> operands.size() == 2);
-            case "round", "floor", "ceil" ->
-                ofRounded(value, operands.getFirst(), operands.subList(1, operands.size()));
+            case "round", "floor", "ceil" -> ofRising(value, operands.getFirst(), operands.subList(1, operands.size()));
+            case "atan", "tanh", "asinh", "cbrt", "exp" -> ofRising(value, operands.getFirst(), List.of());
             case "abs" -> ofNumber(operands.getFirst()).map(this::ofMagnitude);
             case "sqrt", "ln", "log", "log2", "log10" ->
                 ofNumber(operands.getFirst())
@@ -194,10 +194,10 @@ record BoundsSqlWriter(
                         syntax.template("CASE WHEN _0 >= 0 AND _1 >= 0 THEN _2 END", left.low(), right.low(), end));
     }
 
-    private Optional<Ends> ofRounded(JsonNode call, JsonNode value, List<JsonNode> places) {
+    private Optional<Ends> ofRising(JsonNode call, JsonNode value, List<JsonNode> constants) {
         return ofNumber(value)
-                .filter(_ -> Constant.isConstant(array(places)))
-                .map(ends -> ends.map(end -> with(call, "children", Lists.concat(List.of(end), places))));
+                .filter(_ -> Constant.isConstant(array(constants)))
+                .map(ends -> ends.map(end -> with(call, "children", Lists.concat(List.of(end), constants))));
     }
 
     private Ends ofMagnitude(Ends ends) {

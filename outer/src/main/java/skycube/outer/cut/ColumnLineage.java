@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static java.util.Objects.requireNonNull;
 import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.comparison;
@@ -44,7 +45,11 @@ final class ColumnLineage {
      *
      * @param definitions none for a column of the records, or of a table that does not depend on them
      */
-    record Input(JsonNode table, int place, String name, List<Definition> definitions) {}
+    record Input(JsonNode table, int place, String name, List<Definition> definitions) {
+        boolean isOfLookup() {
+            return definitions.isEmpty() && !readsRecords(table);
+        }
+    }
 
     /**
      * A SELECT with its names traced. A PIVOT counts as one that aggregates.
@@ -73,6 +78,8 @@ final class ColumnLineage {
     private final DuckDbSyntaxService syntax;
     private final List<Input> inputs = new ArrayList<>();
     private final Map<JsonNode, Select> selects = new IdentityHashMap<>();
+    private final Map<JsonNode, LateralTable> laterals = new IdentityHashMap<>();
+    private final Map<JsonNode, List<JsonNode>> conditionsByJoin = new IdentityHashMap<>();
 
     ColumnLineage(DuckDbSyntaxService syntax) {
         this.syntax = syntax;
@@ -119,6 +126,16 @@ final class ColumnLineage {
             selects.put(node, select);
         }
         return select;
+    }
+
+    /** The traced ON or USING of a join in a SELECT that has been traced. */
+    List<JsonNode> conditionsOf(JsonNode join) {
+        return requireNonNull(conditionsByJoin.get(join));
+    }
+
+    /** It is empty unless that table of a SELECT that has been traced is a lateral one. */
+    Optional<LateralTable> asLateral(JsonNode table) {
+        return Optional.ofNullable(laterals.get(table));
     }
 
     /** The traced columns of one table of a FROM clause, or none if they cannot be told. */
@@ -243,16 +260,17 @@ final class ColumnLineage {
         if (is(table, "EMPTY")) {
             return new From(List.of(), List.of(), true);
         }
-        return is(table, "JOIN")
-                ? join(table)
-                : columnsOf(table)
-                        .map(columns -> new From(
-                                IntStream.range(0, columns.size())
-                                        .mapToObj(place -> addInput(table, place, columns.get(place)))
-                                        .toList(),
-                                List.of(),
-                                true))
-                        .orElse(From.UNKNOWN);
+        return is(table, "JOIN") ? join(table) : from(table, columnsOf(table));
+    }
+
+    private From from(JsonNode table, Optional<List<Output>> outputs) {
+        return outputs.map(columns -> new From(
+                        IntStream.range(0, columns.size())
+                                .mapToObj(place -> addInput(table, place, columns.get(place)))
+                                .toList(),
+                        List.of(),
+                        true))
+                .orElse(From.UNKNOWN);
     }
 
     private Optional<List<Output>> columnsOf(JsonNode table) {
@@ -273,10 +291,21 @@ final class ColumnLineage {
         return new Field(alias, name, with(reference, INPUT, String.valueOf(inputs.size() - 1)));
     }
 
+    private From fromAfter(From before, JsonNode table) {
+        if (!(LateralTable.of(table, new NameScope(syntax, before.fields(), List.of()), this)
+                        .orElse(null)
+                instanceof LateralTable lateral)) {
+            return from(table);
+        }
+        laterals.put(table, lateral);
+        From own = from(table, lateral.outputs());
+        return new From(own.fields(), lateral.conditions(), own.knowsAllFields());
+    }
+
     private From join(JsonNode join) {
         String type = join.get("join_type").asText();
         From left = from(join.get("left"));
-        From right = from(join.get("right"));
+        From right = fromAfter(left, join.get("right"));
         BiFunction<From, String, JsonNode> column =
                 (side, name) -> new NameScope(syntax, side.fields(), List.of()).bind(columnRef(name));
         List<String> using = RecordJoins.usingColumns(join, left.fields(), right.fields());
@@ -285,14 +314,15 @@ final class ColumnLineage {
                 right.fields(),
                 using,
                 name -> RecordJoins.mergedValue(syntax, type, column.apply(left, name), column.apply(right, name)));
-        var conditions = new ArrayList<JsonNode>(Lists.concat(left.conditions(), right.conditions()));
+        var conditions = new ArrayList<JsonNode>();
         using.forEach(name ->
                 conditions.add(comparison("COMPARE_EQUAL", column.apply(left, name), column.apply(right, name))));
         conditions.addAll(
                 RecordQueryFinder.conditions(join, "condition", new NameScope(syntax, fields, List.of())::bind));
+        conditionsByJoin.put(join, conditions);
         return new From(
                 type.matches("SEMI|ANTI") ? left.fields() : fields,
-                conditions,
+                Lists.concat(Lists.concat(left.conditions(), right.conditions()), conditions),
                 left.knowsAllFields() && right.knowsAllFields());
     }
 }

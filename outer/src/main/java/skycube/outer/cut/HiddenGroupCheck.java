@@ -136,8 +136,8 @@ record HiddenGroupCheck(ColumnLineage lineage, Map<TableName, TableCatalog.Entry
         List<JsonNode> lookups = known.stream()
                 .flatMap(value -> lineage.inputOf(value).stream())
                 .filter(input -> isUnique(input) || joinedByOthers.stream().noneMatch(other -> other == input.table()))
+                .filter(ColumnLineage.Input::isOfLookup)
                 .map(ColumnLineage.Input::table)
-                .filter(table -> !ColumnLineage.readsRecords(table))
                 .toList();
         return follows(
                 rewrite(

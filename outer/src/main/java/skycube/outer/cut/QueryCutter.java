@@ -83,7 +83,7 @@ public final class QueryCutter {
                 : syntax.template("epoch_ms(" + to.getAsLong() + ")");
         normalizer = new Normalizer(syntax, schema, catalog, now);
         analyzer = new RecordQueryFinder(syntax, columns, normalizer.tables());
-        parts = new SiteQueryCollector(schema);
+        parts = new SiteQueryCollector(schema, false);
     }
 
     /**
@@ -198,9 +198,21 @@ public final class QueryCutter {
         }
     }
 
+    /** If the parts that only save bytes leave too few for the later reads, it does without them. */
     private CutQuery cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
         sitesCompute = withSiteExpressions;
-        parts = new SiteQueryCollector(columns.schema());
+        try {
+            return cutInto(new SiteQueryCollector(columns.schema(), false), query, names);
+        } catch (UnsupportedQueryException refusal) {
+            if (!parts.hasTooManyParts()) {
+                throw refusal;
+            }
+            return cutInto(new SiteQueryCollector(columns.schema(), true), query, names);
+        }
+    }
+
+    private CutQuery cutInto(SiteQueryCollector collector, JsonNode query, List<String> names) {
+        parts = collector;
 
         selections.clear();
         otherQueries.clear();

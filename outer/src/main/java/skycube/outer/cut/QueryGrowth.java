@@ -42,6 +42,9 @@ final class QueryGrowth {
     private static final Pattern TYPICAL_VALUE =
             Pattern.compile("min|max|f?avg|median|quantile_.*|stddev.*|mad|lag|lead|(first|last|nth)_value");
 
+    private static final Set<String> LOCATIONS = Set.of("site", "region");
+    private static final double MAX_EXPONENT = 16;
+
     private final DuckDbSyntaxService syntax;
     private final ColumnLineage lineage;
     private final JsonNode whole;
@@ -182,13 +185,15 @@ final class QueryGrowth {
     private Growth ofInput(ColumnLineage.Input input) {
         Growth growth = ofInputs.get(input);
         if (growth == null) {
-            growth = input.definitions().stream()
-                    .map(definition -> of(definition.value(), definition.select()))
-                    .reduce((one, other) -> Growth.choice(Condition.STEADY, one, other))
-                    .orElse(Growth.STEADY);
+            growth = anyOf(input.definitions().stream().map(definition -> of(definition.value(), definition.select())));
             ofInputs.put(input, growth);
         }
         return growth;
+    }
+
+    private static Growth anyOf(Stream<Growth> values) {
+        return values.reduce((one, other) -> Growth.choice(Condition.STEADY, one, other))
+                .orElse(Growth.STEADY);
     }
 
     private List<ColumnLineage.Input> inputsIn(JsonNode tree) {
@@ -206,7 +211,7 @@ final class QueryGrowth {
                                 && recordColumnsIn(array(groups))
                                         .containsAll(recordColumnsIn(array(select.joinConditions()))))
                         .isPresent()
-                && inputsIn(value).stream().noneMatch(input -> ColumnLineage.readsRecords(input.table()));
+                && inputsIn(value).stream().allMatch(ColumnLineage.Input::isOfLookup);
         return isOfLookup || new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
     }
 
@@ -220,6 +225,9 @@ final class QueryGrowth {
     }
 
     private Growth ofCall(JsonNode call, Select select) {
+        if (Trees.isUnnest(call) && functionOf(childrenOf(call).getFirst()).equals("list_value")) {
+            return anyOf(each(childrenOf(childrenOf(call).getFirst()), select).stream());
+        }
         List<Growth> operands = each(childrenOf(call), select);
         if (functionOf(call).matches("greatest|least")) {
             return operands.stream().reduce(Growth::or).orElseThrow();
@@ -240,6 +248,15 @@ final class QueryGrowth {
             case "sqrt 1" -> operands.getFirst().toThePowerOf(0.5);
             case "ln 1", "log 1", "log2 1", "log10 1" ->
                 operands.getFirst().toThePowerOf(0.1).minus(Growth.STEADY);
+            case "atan 1", "tanh 1", "asinh 1", "cbrt 1" -> operands.getFirst().ofSlowlyRisingFunction();
+            case "exp 1" -> operands.getFirst().toThePowerOf(MAX_EXPONENT);
+            case "pow 2", "power 2", "** 2", "^ 2" ->
+                syntax.evaluate(childrenOf(call).getLast())
+                        .flatMap(Constant::number)
+                        .map(Number::doubleValue)
+                        .filter(exponent -> 0 < exponent && exponent <= MAX_EXPONENT)
+                        .map(operands.getFirst()::toThePowerOf)
+                        .orElseGet(() -> Growth.functionOf(operands));
             case "+ 2" -> operands.getFirst().plus(operands.getLast());
             case "- 2" -> operands.getFirst().minus(operands.getLast());
             case "date_diff 3", "datediff 3" -> operands.getLast().minus(operands.get(1));
@@ -273,7 +290,11 @@ final class QueryGrowth {
                 name.matches("count(_star)?") || values.isEmpty() ? Growth.of(1) : values.getFirst(),
                 Growth.NULL);
         if (name.matches("count(_star|_?if)?|f?sum")) {
-            return first.summed(keys, areRowsFew(call, select));
+            boolean areRowsFew = areRowsFew(call, select);
+            Growth total = first.summed(keys, areRowsFew);
+            return areRowsFew && name.startsWith("count") && countsValues(call, select)
+                    ? total.asCountOfValues()
+                    : total;
         }
         if (name.equals("bool_or")) {
             return valueOf(first.summed(keys, false).compared(">", Growth.of(0)));
@@ -295,8 +316,24 @@ final class QueryGrowth {
                 || (call.get("distinct").asBoolean() && areKeys(recordColumnsIn(call.get("children"))));
     }
 
+    /** Whether the groups or values that it counts differ in a column of which each record may have a new value. */
+    private boolean countsValues(JsonNode count, Select select) {
+        var columns = new HashSet<String>();
+        if (count.get("distinct").asBoolean()) {
+            columns.addAll(recordColumnsIn(count.get("children")));
+        } else {
+            visit(select.node().path("from_table"), node -> {
+                if (is(node, "SELECT_NODE")) {
+                    lineage.selectOf(node).groups().ifPresent(groups -> columns.addAll(recordColumnsIn(array(groups))));
+                }
+            });
+        }
+        columns.removeAll(recordColumnsIn(array(select.groups().orElse(List.of()))));
+        return !LOCATIONS.containsAll(columns);
+    }
+
     private boolean areKeys(Set<String> columns) {
-        return Set.of("site", "region").containsAll(columns)
+        return LOCATIONS.containsAll(columns)
                 || contains(
                         whole,
                         node -> is(node, "SELECT_NODE")

@@ -25,6 +25,8 @@ import skycube.outer.tree.Trees;
 
 /** Knows the window functions with which top lists are written, so that such a list need not have every group. */
 record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
+    private static final String RANKS = "row_number|rank|dense_rank|rank_dense";
+
     /** The same rows, with an ORDER BY for a sort by a rank, and a LIMIT for a test of {@code row_number()}. */
     Selection asOrderAndLimit() {
         if (selection.distinct().isPresent() || !selection.has(RankingWindowFunctions::isRank)) {
@@ -118,9 +120,15 @@ record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
                 && Trees.hasNullsFirst(one) == Trees.hasNullsFirst(other);
     }
 
+    /** Whether it numbers the rows from 1, of all groups or of each partition. */
+    static boolean isAnyRank(JsonNode node) {
+        return isWindow(node)
+                && lower(node.get("function_name").asText()).matches(RANKS)
+                && node.path("arg_orders").isEmpty();
+    }
+
     private static boolean isRank(JsonNode node) {
-        return isUnpartitioned(node, "row_number|rank|dense_rank|rank_dense")
-                && !node.get("orders").isEmpty();
+        return isUnpartitioned(node, RANKS) && !node.get("orders").isEmpty();
     }
 
     private static boolean isRowNumber(JsonNode node) {

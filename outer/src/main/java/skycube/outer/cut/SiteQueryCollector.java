@@ -19,11 +19,14 @@ final class SiteQueryCollector {
     private record Entry(String sql, List<OutputMergeRule> merges, Optional<SemiJoinKeyFilter> keys) {}
 
     private final Schema schema;
+    private final boolean isSparing;
     private final List<Entry> entries = new ArrayList<>();
     private final Set<String> warnings = new LinkedHashSet<>();
     private RecordPredicate.Times times = RecordPredicate.Times.NONE;
 
-    SiteQueryCollector(Schema schema) {
+    /** @param isSparing whether each read gets one part only */
+    SiteQueryCollector(Schema schema, boolean isSparing) {
+        this.isSparing = isSparing;
         this.schema = schema;
     }
 
@@ -84,7 +87,11 @@ final class SiteQueryCollector {
 
     /** How many parts the next read may take to save bytes. The rest are kept for reads that need one. */
     int spare() {
-        return Math.max(1, MAX_PARTS / 2 - entries.size());
+        return isSparing ? 1 : Math.max(1, MAX_PARTS / 2 - entries.size());
+    }
+
+    boolean hasTooManyParts() {
+        return entries.size() > MAX_PARTS;
     }
 
     List<String> warnings() {
