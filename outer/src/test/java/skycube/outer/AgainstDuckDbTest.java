@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.sql.Row;
 import skycube.testing.RandomSelect;
 
@@ -84,6 +85,29 @@ class AgainstDuckDbTest {
                 "SELECT status, (SELECT count(*) FROM meanings m WHERE m.status <= 2 * count(r.status)) FROM requests r GROUP BY 1";
 
         assertThatThrownBy(() -> Oracle.cut(sql)).hasMessageContaining("in a subquery of their own");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "row_number() OVER ()",
+                "n - lag(n) OVER ()",
+                "n / sum(n) OVER ()",
+                "sum(n) OVER (ROWS UNBOUNDED PRECEDING)",
+                "first(n) OVER ()",
+                "rank() OVER (ORDER BY n DESC, domain)",
+                "n / (SELECT count(*) FROM requests)"
+            })
+    void theOrderOfASubqueryHoldsInTheQueryAroundIt(String value) throws Exception {
+        var oracle = new Oracle(300, 1);
+        for (String total : List.of("count(*)", "count(DISTINCT latency_us)")) {
+            for (String limit : List.of("", "LIMIT 100")) {
+                String sql =
+                        "SELECT domain, %s FROM (SELECT domain, %s AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 %s) LIMIT 2"
+                                .formatted(value, total, limit);
+                oracle.check(sql, sql);
+            }
+        }
     }
 
     @Test

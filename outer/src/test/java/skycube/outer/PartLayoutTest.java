@@ -86,6 +86,15 @@ class PartLayoutTest {
     }
 
     @Test
+    void sitesSortRecordsByTheFunctionsOfACollation() throws Exception {
+        assertThat(Oracle.cut("SELECT path FROM requests ORDER BY path COLLATE NOACCENT.NOCASE LIMIT 3")
+                        .parts())
+                .singleElement()
+                .asString()
+                .containsSubsequence("ORDER BY", "lower(strip_accents(path))");
+    }
+
+    @Test
     void readsTakeNoPartsToSaveBytesIfLaterReadsNeedThem() throws Exception {
         String sql = IntStream.range(0, 16).mapToObj("""
                         (SELECT domain, %1$d AS size, count(*) AS n, count(DISTINCT path) FROM requests

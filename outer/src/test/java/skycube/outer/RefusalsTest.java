@@ -21,6 +21,7 @@ class RefusalsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT path FROM ^requests | Add a LIMIT
+            SELECT path FROM requests ORDER BY ^upper(path COLLATE NOCASE) LIMIT 3 | ends the term
             SELECT upper(path) FROM requests LIMIT ^10001 | Add a LIMIT
             SELECT (SELECT path FROM ^requests) | Add a LIMIT
             SELECT ^uniq(path) FROM requests | count(DISTINCT x)

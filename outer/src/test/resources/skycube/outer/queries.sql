@@ -209,3 +209,27 @@ SELECT coalesce(k, 'all'), status + 1 FROM (SELECT 'x' AS k, status, status + 1 
 SELECT status AS a, status AS b, count(*) FROM requests GROUP BY ROLLUP(a, b)
 SELECT 'x' AS k, count(*) FROM requests GROUP BY ROLLUP(k) HAVING k IS NULL
 SELECT list_transform([1, 2], x -> x + 1), (SELECT max(price) FROM owners), count(*) FROM requests WHERE status = 418 GROUP BY ALL
+
+-- Joins keep their order.
+WITH g AS (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) SELECT owner, count(*) FROM meanings CROSS JOIN g FULL JOIN (FROM owners UNION ALL VALUES ('none', 'cy', 1)) USING (domain) GROUP BY ALL
+SELECT meaning, count(path), count(*) FROM requests CROSS JOIN owners RIGHT JOIN meanings USING (status) GROUP BY ALL
+WITH g AS (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) SELECT domain, status, coalesce(n, 0) FROM owners CROSS JOIN (VALUES (200), (500)) v(status) LEFT JOIN g USING (domain, status)
+SELECT meaning, owner, count(*) FROM requests r JOIN meanings m ON r.status >= m.status JOIN owners USING (domain) GROUP BY ALL
+WITH g AS (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) SELECT owner, meaning, sum(n) FROM g NATURAL LEFT JOIN (owners CROSS JOIN meanings) GROUP BY ALL
+WITH g AS (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) SELECT owner, meaning, sum(n) FROM owners, g RIGHT JOIN meanings USING (status), unnest([1, 2]) GROUP BY ALL
+
+FROM ((SELECT domain, count(*) AS n FROM requests GROUP BY 1) JOIN owners USING (domain)) PIVOT (sum(n) FOR owner IN ('ann', 'bob'))
+
+-- Collations.
+SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'
+SELECT median(domain COLLATE NOCASE), quantile_disc(domain COLLATE NOCASE, [0.01, 0.9])::VARCHAR FROM requests WHERE domain > 'A'
+SELECT min(domain COLLATE NOCASE), min((domain COLLATE NOCASE) || 'x'), arg_min(domain, domain COLLATE NOCASE) FROM requests WHERE domain > 'A'
+SELECT string_agg(DISTINCT domain COLLATE NOCASE, ',' ORDER BY domain COLLATE NOCASE) FROM requests
+SELECT count(*) FROM requests WHERE coalesce(domain, '' COLLATE NOCASE) = 'b.com'
+SELECT countif(CASE WHEN status = 200 THEN domain ELSE path COLLATE NOCASE END = 'b.com') FROM requests
+SELECT countif(domain IN ('b.com', 'x' COLLATE NOCASE)), countif(domain BETWEEN 'b' AND 'c' COLLATE NOCASE) FROM requests
+SELECT count(*) FROM requests GROUP BY if(status = 200, 'x', 'X' COLLATE NOCASE)
+SELECT count(DISTINCT if(status = 200, upper(domain), domain COLLATE NOCASE)) FROM requests
+SELECT count(*) FROM requests GROUP BY if(status = 200, upper(domain), domain COLLATE NOCASE)
+SELECT domain FROM requests GROUP BY 1 HAVING domain IN ('b.com', 'x' COLLATE NOCASE)
+SELECT domain FROM requests WHERE domain > 'A' GROUP BY 1 ORDER BY coalesce(domain, '' COLLATE NOCASE) LIMIT 2

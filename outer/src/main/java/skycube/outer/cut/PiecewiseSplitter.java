@@ -17,6 +17,7 @@ import java.util.function.Function;
 import skycube.cube.Column;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.Trees;
 
 /**
  * Splits an expression over a record into pieces: for the records that pass a test, a simple value that is never null. The
@@ -106,6 +107,9 @@ final class PiecewiseSplitter {
     }
 
     private Optional<Split> split(JsonNode node) {
+        if (Trees.contains(node, part -> is(part, "COLLATE"))) {
+            return Optional.empty(); // One branch's collation holds for all.
+        }
         if (Constant.isConstant(node) || read.columnOf(node).isPresent()) {
             return simple(node);
         }

@@ -70,7 +70,7 @@ record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
                 && selection.having().isEmpty()
                 && selection.hasPlainGroups()
                 && node.get("orders").isEmpty()
-                && frameOf(node).matches("UNBOUNDED_PRECEDING (CURRENT_ROW_RANGE|UNBOUNDED_FOLLOWING) NO_OTHER")
+                && hasWholeFrame(node)
                 && !node.get("distinct").asBoolean()
                 && !node.hasNonNull("filter_expr");
     }
@@ -118,6 +118,18 @@ record RankingWindowFunctions(DuckDbSyntaxService syntax, Selection selection) {
         return same(one.get("expression"), other.get("expression"))
                 && is(one, "DESCENDING") == is(other, "DESCENDING")
                 && Trees.hasNullsFirst(one) == Trees.hasNullsFirst(other);
+    }
+
+    /** Whether it is a window function whose value may depend on the order of its rows, and that gives none itself. */
+    static boolean takesRowsAsTheyCome(JsonNode node) {
+        return isWindow(node)
+                && node.get("orders").isEmpty()
+                && !(isUnpartitioned(node, "sum|count(_star)?|avg|min|max") && hasWholeFrame(node));
+    }
+
+    /** For a window function without an ORDER BY. */
+    private static boolean hasWholeFrame(JsonNode window) {
+        return frameOf(window).matches("UNBOUNDED_PRECEDING (CURRENT_ROW_RANGE|UNBOUNDED_FOLLOWING) NO_OTHER");
     }
 
     /** Whether it numbers the rows from 1, of all groups or of each partition. */

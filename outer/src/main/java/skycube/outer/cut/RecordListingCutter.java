@@ -12,6 +12,7 @@ import static skycube.outer.tree.Trees.is;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -30,6 +31,20 @@ final class RecordListingCutter {
     private static final String NEAREST = ". Add a LIMIT of " + MAX_RECORDS
             + " at most, or aggregate them. GET /v1/records at a site exports all of its records";
     static final String NEEDS_LIMIT = "records without a LIMIT would all cross the links" + NEAREST;
+
+    private static final Map<String, String> COLLATIONS = Map.of(
+            "nocase",
+            "lower(_0)",
+            "noaccent",
+            "strip_accents(_0)",
+            "nfc",
+            "nfc_normalize(_0)",
+            "c",
+            "_0",
+            "posix",
+            "_0",
+            "binary",
+            "_0");
 
     private final RecordsRead read;
     private final DuckDbSyntaxService syntax;
@@ -99,7 +114,7 @@ final class RecordListingCutter {
     }
 
     private String sortTerm(JsonNode sort) {
-        JsonNode value = sort.get("expression");
+        JsonNode value = withoutCollation(sort.get("expression"));
         String direction = is(sort, "DESCENDING") ? " DESC" : "";
         boolean areNullsFirst = Trees.hasNullsFirst(sort);
         if (read.columnOf(value).orElse(null) instanceof Column column && !(areNullsFirst && column.canBeNull())) {
@@ -108,6 +123,24 @@ final class RecordListingCutter {
         return (areNullsFirst ? atSite(syntax.template("try(_0) IS NOT NULL", value)) + ", " : "")
                 + atSite(value)
                 + direction;
+    }
+
+    /** Sites sort texts by their bytes, so a collation becomes the functions that it stands for. */
+    private JsonNode withoutCollation(JsonNode value) {
+        if (!Trees.contains(value, node -> is(node, "COLLATE"))
+                || !read.typeOf(value).orElse("").contains("VARCHAR")) {
+            return value;
+        }
+        JsonNode key = value.path("child");
+        for (String name : Trees.lower(value.path("collation").asText()).split("\\.", -1)) {
+            if (!(COLLATIONS.get(name) instanceof String function)) {
+                throw new UnsupportedQueryException(
+                        value,
+                        "sites can sort records by a collation only if it is NOCASE, NOACCENT or NFC, and ends the term, as in ORDER BY path COLLATE NOCASE");
+            }
+            key = syntax.template(function, key);
+        }
+        return key;
     }
 
     /** The dialect's spelling of an expression that each site has its own DuckDB evaluate. */

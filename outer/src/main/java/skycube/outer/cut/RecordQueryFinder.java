@@ -350,6 +350,7 @@ final class RecordQueryFinder {
                 && inner.distinct().isEmpty()
                 && !inner.has(Trees::isUnnest)
                 && !(inner.has(Trees::isWindow) && (outer.hasNonNull("qualify") || contains(clauses, Trees::isWindow)))
+                && (inner.order().isEmpty() || !contains(clauses, RankingWindowFunctions::takesRowsAsTheyCome))
                 && (inner.limit().isEmpty() || onlyProjects);
     }
 

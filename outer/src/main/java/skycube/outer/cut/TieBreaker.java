@@ -15,8 +15,8 @@ import static skycube.outer.tree.Trees.sortsOf;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.outer.tree.DuckDbSyntaxService;
-import skycube.outer.tree.Trees;
 
 /** Gives the rows of a query above the aggregations one order, so that both hubs show the same: ties go by all columns. */
 record TieBreaker(DuckDbSyntaxService syntax) {
@@ -41,16 +41,23 @@ record TieBreaker(DuckDbSyntaxService syntax) {
         return modified(cut, modifier(cut, "DISTINCT_MODIFIER"), Lists.concat(sorts, byPlace(columns)), limitOf(cut));
     }
 
-    /** DuckDB keeps a subquery's order through a plain SELECT. */
-    private static boolean isOrdered(JsonNode query) {
+    /** DuckDB keeps a subquery's order through a SELECT that hashes nothing. */
+    private boolean isOrdered(JsonNode query) {
         JsonNode inner = query.at("/from_table/subquery/node");
         return !sortsOf(query).isEmpty()
                 || (isQuery(inner)
                         && !RecordQueryFinder.aggregates(query)
                         && modifier(query, "DISTINCT_MODIFIER").isEmpty()
-                        && !query.hasNonNull("qualify")
-                        && !containsOwn(query.get("select_list"), node -> isWindow(node) || isSubquery(node))
-                        && !containsOwn(query.path("where_clause"), Trees::isSubquery)
+                        && Stream.of("select_list", "where_clause")
+                                .noneMatch(clause -> containsOwn(query.path(clause), this::mayShuffleRows))
                         && isOrdered(inner));
+    }
+
+    /** A subquery may, unless it is one value for all rows. */
+    private boolean mayShuffleRows(JsonNode node) {
+        return isSubquery(node)
+                ? !node.get("subquery_type").asText().equals("SCALAR")
+                        || syntax.describe(node.at("/subquery/node")).isEmpty()
+                : isWindow(node) && !node.get("partitions").isEmpty();
     }
 }

@@ -134,6 +134,9 @@ final class WeightedAggregates {
                 percentile.map(Percentile::value).orElse(childrenOf(call).getFirst());
         JsonNode value = table.value(name.equals("countif") ? syntax.cast(argument, "BOOLEAN") : argument);
         JsonNode weight = syntax.template("if(_0 IS NULL, 0, _1)", value, weightOf(call));
+        if (percentile.isPresent() && Trees.contains(argument, node -> Trees.is(node, "COLLATE"))) {
+            return Optional.empty(); // DuckDB's percentiles ignore a collation, which a sort by weights would heed.
+        }
         if (name.equals("count")) {
             return Optional.of(count(weight));
         }

@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Digest;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.Quoting;
@@ -126,8 +128,32 @@ public final class DuckDbSyntaxService {
 
     public String print(JsonNode query) {
         awaitRoomFor(Trees.sizeOf(ofBoundedSize(query), MAX_SPELLED_OUT_BYTES));
-        String tree = rewrite(query, this::printable).toString();
-        return text("json_deserialize_sql(" + Quoting.literal("{\"statements\":[{\"node\":" + tree + "}]}") + ")");
+        return deserialized(rewrite(query, this::printable));
+    }
+
+    /** DuckDB prints no brackets around a join within another, or within a PIVOT. So such a join is printed by itself, and a name keeps its place. */
+    private String deserialized(JsonNode query) {
+        var joins = new TreeMap<String, JsonNode>();
+        String tree = withNamesForInnerJoins(query, joins).toString();
+        String sql =
+                text("json_deserialize_sql(" + Quoting.literal("{\"statements\":[{\"node\":" + tree + "}]}") + ")");
+        for (var join : joins.entrySet()) {
+            String select = deserialized(selectFrom(List.of(template("*")), join.getValue()));
+            sql = sql.replace(join.getKey(), "(" + select.substring("SELECT * FROM ".length()) + ")");
+        }
+        return sql;
+    }
+
+    /** Changes the tree, which must be a copy, and adds the joins by their names. A name is a digest, so that no other text has it. */
+    private static JsonNode withNamesForInnerJoins(JsonNode tree, Map<String, JsonNode> joins) {
+        for (String side : List.of("right", "source")) {
+            if (is(tree.path(side), "JOIN")) {
+                String name = "_join%016x".formatted(Digest.of(tree.get(side).toString()));
+                joins.put(name, ((ObjectNode) tree).replace(side, NodeFactory.namedTable(name, "")));
+            }
+        }
+        tree.forEach(child -> withNamesForInnerJoins(child, joins));
+        return tree;
     }
 
     public String printExpression(JsonNode expression) {
@@ -214,6 +240,12 @@ public final class DuckDbSyntaxService {
      * (journal/try-corrupts-memory.md).
      */
     private @Nullable JsonNode printable(JsonNode node) {
+        if (node.path("ref_type").asText().equals("CROSS")) {
+            // DuckDB would print a comma, which binds more loosely than the joins beside it.
+            return Trees.rewriteChildren(node, this::printable)
+                    .put("ref_type", "REGULAR")
+                    .set("condition", template("true"));
+        }
         if (!is(node, "OPERATOR_TRY") || functionOf(childrenOf(node).getFirst()).equals("list_value")) {
             return keepingType(node);
         }
