@@ -372,6 +372,7 @@ Older entries use [older names of classes](class-names.md).
 - [stale-apply-undoes-region](stale-apply-undoes-region.md): an outdated file undid a change of region.
 - [stale-schema-erases-roll-up](stale-schema-erases-roll-up.md): an outdated file erased a dimension from the roll-up.
 - [unlisted-site-gives-receipts](unlisted-site-gives-receipts.md): a site that the fleet lacked confirmed records.
+- [hub-removal-waits-for-good](hub-removal-waits-for-good.md): a hub's removal and a write-off waited for each other.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.

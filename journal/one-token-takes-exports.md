@@ -6,4 +6,4 @@
 
 **Fix.** It has six, of which one token's [share](token-shares.md) is four. So up to two more cores of a node may serve exports.
 
-**Test.** `SharedCapacityTest` has the rule.
+**Tests.** `SharedCapacityTest` has the rule, and `ScopedTokenTest` holds four exports open at a real node.

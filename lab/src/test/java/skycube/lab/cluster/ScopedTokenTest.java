@@ -78,6 +78,8 @@ class ScopedTokenTest {
                     () -> Files.readAllLines(audit).stream()
                             .anyMatch(line -> line.contains("\"shop\"") && line.contains("GET /v1/records")));
 
+            checkShareOfExports(cluster.clients().ingestAt("s0").getFirst(), site);
+
             String narrower = Tokens.generate();
             grant(cluster, "shop", narrower, Role.WRITE, Optional.of("domain = 'a.mine'"));
             assertThat(as(narrower, east)
@@ -225,13 +227,41 @@ class ScopedTokenTest {
         assertThat(domains(ask(hub, "/v1/sql", LISTING).body())).hasSize(4);
     }
 
+    /** An export of 14 MB fits into no socket's buffers, so it stays open while nobody reads it. */
+    private void checkShareOfExports(NodeHttpClient producer, NodeHttpClient site) throws Exception {
+        post(
+                producer,
+                2,
+                line(System.currentTimeMillis(), "c.secret", "/" + "x".repeat(900))
+                        .repeat(14_000));
+        String path = "/v1/records?from=" + start + "&to=" + (System.currentTimeMillis() + 1);
+        NodeHttpClient greedy = as(reader, site);
+        try (var _ = greedy.open(path);
+                var _ = greedy.open(path);
+                var _ = greedy.open(path);
+                var _ = greedy.open(path)) {
+            assertThat(greedy.get(path).status()).isEqualTo(429);
+            assertThat(export(as(customer, site), start)).hasSameSizeAs(OWN);
+        }
+    }
+
     private void save(NodeHttpClient producer, NodeHttpClient site) throws Exception {
         long now = System.currentTimeMillis();
-        String lines = Stream.of("a.mine", "b.mine", "c.secret", "d.secret")
-                .map(domain ->
-                        "{\"ts\":%d,\"domain\":\"%s\",\"path\":\"/\",\"status\":200,\"bytes\":1,\"latency_us\":1}\n"
-                                .formatted(now, domain))
-                .collect(joining());
+        post(
+                producer,
+                1,
+                Stream.of("a.mine", "b.mine", "c.secret", "d.secret")
+                        .map(domain -> line(now, domain, "/"))
+                        .collect(joining()));
+        start = export(site, now).getFirst().get("booked").asLong() / WINDOW * WINDOW;
+    }
+
+    private static String line(long time, String domain, String path) {
+        return "{\"ts\":%d,\"domain\":\"%s\",\"path\":\"%s\",\"status\":200,\"bytes\":1,\"latency_us\":1}\n"
+                .formatted(time, domain, path);
+    }
+
+    private static void post(NodeHttpClient producer, int sequence, String lines) throws Exception {
         Wait.until(
                 "the receipt",
                 PATIENCE,
@@ -242,10 +272,9 @@ class ScopedTokenTest {
                                         "Skycube-Producer",
                                         "test",
                                         "Skycube-Sequence",
-                                        "1")
+                                        Integer.toString(sequence))
                                 .POST(BodyPublishers.ofString(lines)))
                         .isOk());
-        start = export(site, now).getFirst().get("booked").asLong() / WINDOW * WINDOW;
     }
 
     private static List<JsonNode> export(NodeHttpClient site, long from) throws Exception {
