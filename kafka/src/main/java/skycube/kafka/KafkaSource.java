@@ -229,6 +229,11 @@ public final class KafkaSource implements AutoCloseable {
                 }
 
                 @Override
+                public boolean isKept(RejectedRecord record) {
+                    return rejectedTopic.wasSeenWith(record);
+                }
+
+                @Override
                 public void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
                     scanner.scan(partition, from, to, reader);
                 }

@@ -2,6 +2,7 @@ package skycube.kafka;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,6 +23,9 @@ final class PartitionSender {
 
     private static final long OUT_OF_SERVICE_MILLIS = 5_000;
 
+    /** Each search for a lost batch holds that batch's records, so the partitions of a process take turns. */
+    private static final Semaphore SEARCHES = new Semaphore(2);
+
     /** @param obstacle why the source must stop, once it has committed that progress */
     record Outcome(
             Progress progress,
@@ -41,6 +45,9 @@ final class PartitionSender {
     interface History {
         /** See {@link RejectedTopic#keptTo}. */
         long rejectedTo();
+
+        /** See {@link RejectedTopic#wasSeenWith}. */
+        boolean isKept(RejectedRecord record);
 
         void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader);
     }
@@ -81,12 +88,43 @@ final class PartitionSender {
                     producer);
         }
         var atSite = new ProgressAtSite(
-                sender.newestSequence(producer, site).orElse(0), doneAtSite.read() - 1, batchEndAtSite.read());
+                sender.newestSequence(producer, site).orElse(0),
+                doneAtSite.read() - 1,
+                batchEndAtSite.read(),
+                lease.renewedAtOffset());
         if (!(atSite.reconcile(committed, site, history::rejectedTo).orElse(null) instanceof Progress progress)) {
             return Outcome.refusal(committed, StopReasons.siteIsAhead(producer, committed));
         }
-        lease.take(progress);
-        return new Outcome(PartitionHeaders.completed(progress, format, history));
+        // The lease's number must not tell a successor that the last batch is done with, before the group has committed
+        // that.
+        lease.take(atSite.lacksStartOfLastBatch(committed) ? atSite.savedTo() - 1 : progress.done());
+        if (atSite.lacksNotesFor(committed)) {
+            var _ = history.rejectedTo(); // From now on, isKept knows what the group's earlier members have kept.
+        }
+        progress = PartitionHeaders.completed(progress, format, history);
+        return atSite.lacksStartOfLastBatch(committed) ? repeatLastBatch(committed, progress) : new Outcome(progress);
+    }
+
+    /** Gives the records that the site rejected in the batch before that progress, unless they are kept already. */
+    private Outcome repeatLastBatch(Progress committed, Progress after) throws InterruptedException {
+        SEARCHES.acquire();
+        try {
+            LOG.info("The group has lost the offset of {}. Searching for its last batch", producer);
+            var finder = new LastBatchFinder(producer, site, format, sender, history);
+            var records = finder.recordsBefore(after.done());
+            if (records.isEmpty()) {
+                return new Outcome(after);
+            }
+            return finder.among(records, after.done())
+                    .map(found -> new Outcome(
+                            after,
+                            found.records().size(),
+                            rejectedAmong(found.progress(), found.records(), found.batch(), found.receipt()),
+                            null))
+                    .orElseGet(() -> Outcome.refusal(committed, StopReasons.lastBatchUnknown(producer, after.done())));
+        } finally {
+            SEARCHES.release();
+        }
     }
 
     /** Tells the site what the group has committed. */
@@ -117,7 +155,8 @@ final class PartitionSender {
         try {
             return switch (deliverOnceInService(batch)) {
                 case BatchVerdict.Receipt receipt -> {
-                    lease.renewUnlessDoneBy(batch, receipt);
+                    lease.renewUnlessDoneBy(progress, batch, receipt);
+                    lease.followBacklog(progress, caughtUpMillis, millisOf(progress, taken.records()));
                     yield new Outcome(
                             after,
                             taken.records().size(),
@@ -150,10 +189,13 @@ final class PartitionSender {
             long caughtUpMillis) {
         var body = new BodyWriter();
         records.forEach(record -> body.add(headers.parse(record)));
-        LineFormat timeReader = format.after(progress.headers());
-        Stream<Long> times = records.stream()
-                .flatMap(record -> RejectedRecord.readerOf(record, timeReader).millisOfLine(lineOf(record)).stream());
-        return new Batch(producer, progress.batchEnd(), site, body.compress(), lease.claim(caughtUpMillis, times));
+        return new Batch(producer, progress.batchEnd(), site, body.compress(), lease.claim(caughtUpMillis));
+    }
+
+    private Stream<Long> millisOf(Progress progress, List<ConsumerRecord<byte[], byte[]>> records) {
+        LineFormat reader = format.after(progress.headers());
+        return records.stream()
+                .flatMap(record -> RejectedRecord.readerOf(record, reader).millisOfLine(lineOf(record)).stream());
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
@@ -186,6 +228,7 @@ final class PartitionSender {
                 }
             }
         }
+        rejected.removeIf(history::isKept);
         return rejected;
     }
 

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
+import skycube.cube.Digest;
 import skycube.formats.LineFormat;
 
 /**
@@ -27,6 +29,20 @@ record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, St
     private static final Pattern OFFSET = Pattern.compile("@(\\d{1,18})$");
 
     record Source(String producer, long offset) {}
+
+    /** Identifies a record of the rejected topic by who kept it, where it came from and its value. */
+    static long digestOfCopy(ConsumerRecord<byte[], byte[]> copy) {
+        return digestOf(headerOf(copy, PRODUCER), headerOf(copy, ORIGIN), copy);
+    }
+
+    /** What {@link #digestOfCopy} may give for a copy of this record. Release 0.2.0 named no producer. */
+    Stream<Long> digestsOfCopies() {
+        return Stream.of(producer, "").map(keeper -> digestOf(keeper, origin(), record));
+    }
+
+    private static long digestOf(String producer, String origin, ConsumerRecord<byte[], byte[]> record) {
+        return Digest.of(producer + " " + origin + " " + Digest.of(PartitionSender.lineOf(record)));
+    }
 
     /** Where a record of the rejected topic came from. */
     static Optional<Source> sourceOf(ConsumerRecord<byte[], byte[]> copy) {

@@ -1,22 +1,29 @@
 package skycube.kafka;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The topic that keeps the records which do not count. Any thread may call it. */
 final class RejectedTopic {
     static final int MAX_RECORD_BYTES = 32 << 20;
 
+    /** They take about 12 MB. A record whose copy is older than so many others may be kept again. */
+    private static final int MAX_REMEMBERED_COPIES = 200_000;
+
     private final String name;
     private final Brokers brokers;
     private final PartitionScanner scanner;
     private final Map<TopicPartition, Long> scannedTo = new HashMap<>();
     private final Map<String, Long> keptToByProducer = new HashMap<>();
+    private final SequencedSet<Long> newestCopies = new LinkedHashSet<>();
     private String scannedId = "";
 
     RejectedTopic(String name, Brokers brokers, PartitionScanner scanner) {
@@ -38,20 +45,29 @@ final class RejectedTopic {
         if (!topic.id().equals(scannedId)) {
             scannedId = topic.id();
             scannedTo.clear();
+            newestCopies.clear();
         }
         brokers.offsets(topic.partitions(), OffsetSpec.latest()).forEach((partition, end) -> {
             long from = scannedTo.getOrDefault(partition, 0L);
             if (from < end) {
-                scanner.scan(
-                        partition,
-                        from,
-                        end,
-                        copy -> RejectedRecord.sourceOf(copy)
-                                .ifPresent(source ->
-                                        keptToByProducer.merge(source.producer(), source.offset() + 1, Math::max)));
+                scanner.scan(partition, from, end, this::note);
                 scannedTo.put(partition, end);
             }
         });
         return keptToByProducer.getOrDefault(producer, 0L);
+    }
+
+    /** Whether {@link #keptTo} has come across a copy of that record. It asks no broker. */
+    synchronized boolean wasSeenWith(RejectedRecord record) {
+        return !newestCopies.isEmpty() && record.digestsOfCopies().anyMatch(newestCopies::contains);
+    }
+
+    private void note(ConsumerRecord<byte[], byte[]> copy) {
+        RejectedRecord.sourceOf(copy)
+                .ifPresent(source -> keptToByProducer.merge(source.producer(), source.offset() + 1, Math::max));
+        newestCopies.add(RejectedRecord.digestOfCopy(copy));
+        if (newestCopies.size() > MAX_REMEMBERED_COPIES) {
+            newestCopies.removeFirst();
+        }
     }
 }

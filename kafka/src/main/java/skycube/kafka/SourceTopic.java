@@ -2,6 +2,7 @@ package skycube.kafka;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -70,8 +71,9 @@ final class SourceTopic {
                 .distinct()
                 .toList()) {
             // With the highest number, no request that is still on its way takes it again.
-            site.changeLease(
-                    new LeaseChange(names().ofPartition(partition), Long.MAX_VALUE, OptionalLong.empty()), true);
+            for (String lease : leasesOf(partition)) {
+                site.changeLease(new LeaseChange(lease, Long.MAX_VALUE, OptionalLong.empty()), true);
+            }
         }
         formerIds.add(id());
         known = present;
@@ -81,8 +83,15 @@ final class SourceTopic {
     void endLeases(Collection<TopicPartition> partitions) throws InterruptedException {
         RetryingSender site = options.senders().get();
         for (TopicPartition partition : partitions) {
-            site.changeLease(LeaseChange.ending(names().ofPartition(partition)), true);
+            for (String lease : leasesOf(partition)) {
+                site.changeLease(LeaseChange.ending(lease), true);
+            }
         }
+    }
+
+    private List<String> leasesOf(TopicPartition partition) {
+        String producer = names().ofPartition(partition);
+        return List.of(PartitionLease.ofBacklog(producer), producer);
     }
 
     private UnknownTopicOrPartitionException deleted() {

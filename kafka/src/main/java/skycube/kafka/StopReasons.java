@@ -26,6 +26,14 @@ final class StopReasons {
                 .formatted(producer, committed.done(), AFTER_LOSS);
     }
 
+    static String lastBatchUnknown(String producer, long end) {
+        return ("the group has lost the offset of %s, and the site does not recognise the batch that ended at %d, so it is"
+                        + " unknown which of its records were rejected. If the format has changed, run the earlier one once more."
+                        + " To go on without knowing, set this partition's offset to %2$d with Kafka's own tools."
+                        + " That loses nothing if its last member was stopped with SIGTERM")
+                .formatted(producer, end);
+    }
+
     static String batchDiffers(String producer, Progress committed) {
         return ("the site has saved the offsets %d to %d of %s with other contents, so it is unknown which of them it rejected."
                         + " If the format or the release has changed, run the earlier one once more, and stop it with SIGTERM."

@@ -63,6 +63,7 @@ record TopicSetUp(Brokers brokers, SourceOptions options) {
         var beginnings = brokers.offsets(topic.partitions(), OffsetSpec.earliest());
         var ends = brokers.offsets(topic.partitions(), OffsetSpec.latest());
         if (!hasOffsets(topic)) {
+            past = past != Past.THIS_TOPIC && knowsAnyPartition(site, topic) ? Past.THIS_TOPIC : past;
             giveGroupItsStart(topic, !beginnings.equals(ends) && skipsRecords(past) ? ends : beginnings);
             if (past == Past.OTHER_TOPIC_OF_THIS_NAME) {
                 LOG.warn(
@@ -72,6 +73,19 @@ record TopicSetUp(Brokers brokers, SourceOptions options) {
         }
         byId.raiseTo(1);
         byName.raiseTo(1);
+    }
+
+    /** Release 0.2.0 leaves no note of a group's start, but its partitions' leases and batches show it too. */
+    private boolean knowsAnyPartition(RetryingSender site, Brokers.Topic topic) throws InterruptedException {
+        String siteName = site.siteName();
+        for (TopicPartition partition : topic.partitions()) {
+            String producer = ProducerNames.of(options, topic.id()).ofPartition(partition);
+            if (site.newestSequence(producer, siteName).isPresent()
+                    || (partition.partition() == 0 && new SiteCounter(producer, site).read() > 0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A group that was deleted is not new. Each of its partitions goes on where the site says, or else at its beginning. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 import skycube.shipper.delivery.Batch;
+import skycube.shipper.delivery.LeaseChange;
+import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
-import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -33,6 +35,7 @@ class PartitionFeedTest {
     private final List<Batch> sent = new ArrayList<>();
     private final List<ConsumerRecord<byte[], byte[]>> earlierRecords = new ArrayList<>();
     private RetryingSender.Reply reply = RECEIPT;
+    private final Map<String, Long> leases = new HashMap<>();
     private boolean rejectsAll;
     private LineFormat format = LineFormat.json();
 
@@ -65,13 +68,14 @@ class PartitionFeedTest {
     }
 
     @Test
-    void theLeaseFollowsABacklogAndReachesTheClockOnlyAtThePartitionsEnd() throws InterruptedException {
+    void aSecondLeaseFollowsALongBacklogWhileTheFirstWaitsForThePartitionsEnd() throws InterruptedException {
         PartitionFeed feed = resumed(Progress.at(0, "fra"));
         feed.onEnd(100, FIRST_MILLIS + 60_000);
 
         fetch(feed, 0, 99);
         feed.cutBatch(Long.MAX_VALUE, true);
-        assertThat(commitAndSend(feed).sentThroughMillis().orElseThrow()).isEqualTo(FIRST_MILLIS);
+        assertThat(commitAndSend(feed).sentThroughMillis()).hasValue(LeaseTime.UNKNOWN);
+        assertThat(leases).containsEntry("edge-0-backlog", FIRST_MILLIS);
 
         fetch(feed, 99, 100);
         feed.cutBatch(Long.MAX_VALUE, true);
@@ -103,7 +107,6 @@ class PartitionFeedTest {
     }
 
     @Test
-    @KnownBug(value = "a lease that is nearly overdue follows the records' own times", failsWith = "the lease")
     void norDoesItInABacklogThatIsNearlyOverdue() throws InterruptedException {
         long nowMillis = System.currentTimeMillis();
         long oldestUnreadMillis = nowMillis - 12 * 60_000;
@@ -115,6 +118,19 @@ class PartitionFeedTest {
     }
 
     @Test
+    void aSuccessorGivesTheSecondLeaseBackOnceItHasCaughtUp() throws InterruptedException {
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        sendNext(first, "{\"ts\":" + FIRST_MILLIS + "}");
+        PartitionFeed second = resumed(first.progress());
+        assertThat(leases).containsKey("edge-0-backlog");
+        second.onEnd(2, System.currentTimeMillis());
+
+        sendNext(second, "{\"ts\":" + FIRST_MILLIS + "}");
+
+        assertThat(leases).containsOnlyKeys("edge-0");
+    }
+
+    @Test
     void anEndThatWasNotedBeforeTheClockWasSetBackMovesNoLease() throws InterruptedException {
         long nowMillis = System.currentTimeMillis();
         PartitionFeed feed = resumed(Progress.at(0, "fra"));
@@ -123,7 +139,8 @@ class PartitionFeedTest {
 
         Batch batch = sendNext(feed, "{\"ts\":" + FIRST_MILLIS + "}");
 
-        assertThat(batch.sentThroughMillis()).hasValue(FIRST_MILLIS);
+        assertThat(batch.sentThroughMillis()).hasValue(LeaseTime.UNKNOWN);
+        assertThat(leases).containsEntry("edge-0-backlog", FIRST_MILLIS);
     }
 
     @Test
@@ -195,17 +212,34 @@ class PartitionFeedTest {
     }
 
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
-        RetryingSender.Destination site = batch -> {
-            sent.add(batch);
-            if (batch.sequence() == 0) {
-                return RECEIPT;
+        var site = new RetryingSender.Destination() {
+            @Override
+            public RetryingSender.Reply post(Batch batch) {
+                sent.add(batch);
+                if (batch.sequence() == 0) {
+                    return RECEIPT;
+                }
+                return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
             }
-            return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
+
+            @Override
+            public RetryingSender.Reply changeLease(LeaseChange change) {
+                change.sentThroughMillis()
+                        .ifPresentOrElse(
+                                millis -> leases.put(change.producer(), millis),
+                                () -> leases.remove(change.producer()));
+                return new RetryingSender.Reply(200, "{}", 0);
+            }
         };
         var history = new PartitionSender.History() {
             @Override
             public long rejectedTo() {
                 return 0;
+            }
+
+            @Override
+            public boolean isKept(RejectedRecord record) {
+                return false;
             }
 
             @Override

@@ -40,12 +40,30 @@ class ProgressTest {
             Long done,
             Long batchEnd) {
         Progress committed = Progress.of(new OffsetAndMetadata(offset, metadata), "id");
-        var atSite =
-                noted == null ? new ProgressAtSite(savedTo, -1, 0) : new ProgressAtSite(savedTo, noted, notedBatchEnd);
+        var atSite = noted == null
+                ? new ProgressAtSite(savedTo, -1, 0, -1)
+                : new ProgressAtSite(savedTo, noted, notedBatchEnd, -1);
 
         assertThat(atSite.reconcile(committed, "fra", () -> keptTo))
                 .isEqualTo(Optional.ofNullable(done)
                         .map(from -> Progress.at(from, "fra").withBatchTo(batchEnd)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            a quiet partition,                    0,  7,  7, false
+            one that was idle after its batch,   20, 20, 20, false
+            one that went on with bad records,   20, 27, 27, false
+            one whose batch was its last word,   20, 19, 20, true
+            one whose site does not tell,        20, -1, 20, true
+            """)
+    void aDeletedGroupOfTheLastReleaseGoesOnWhereItsLeaseSays(
+            String situation, long savedTo, long renewedAt, long done, boolean searchesForBatch) {
+        Progress anew = Progress.at(0, Progress.UNREAD);
+        var atSite = new ProgressAtSite(savedTo, -1, 0, renewedAt);
+
+        assertThat(atSite.reconcile(anew, "fra", () -> 0)).hasValue(Progress.at(done, "fra"));
+        assertThat(atSite.lacksStartOfLastBatch(anew)).isEqualTo(searchesForBatch);
     }
 
     @Test

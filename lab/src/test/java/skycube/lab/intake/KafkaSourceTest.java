@@ -1,5 +1,6 @@
 package skycube.lab.intake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -309,6 +310,30 @@ class KafkaSourceTest {
         assertThat(exitCodeOf("upgraded", "--once")).isZero();
 
         assertThat(numbersOf(saved("upgraded"))).containsExactly(2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    @Test
+    void aDeletedGroupOfTheLastReleaseLosesNoRecordAndKeepsNoneTwice() throws Exception {
+        broker.createTopic("old", 2);
+        broker.createTopic("old.rejected", 1);
+        String rejectedBySite = line("old", -1);
+        for (String value : List.of("kept", line("old", 0), rejectedBySite, line("old", 1), "", "kept later")) {
+            writeValue("old", value);
+        }
+        write("old", 1, 2, 6);
+        saveAsLastRelease("old", 1, 5);
+        try (var producer = broker.producer()) {
+            Map.of("old-0@0", "kept", "old-0@5", "kept later").forEach((origin, value) -> {
+                var copy = new ProducerRecord<String, String>("old.rejected", value);
+                copy.headers().add("skycube-origin", origin.getBytes(UTF_8));
+                var _ = producer.send(copy);
+            });
+        }
+
+        assertThat(exitCodeOf("old", "--start=end", "--once")).isZero();
+
+        assertThat(numbersOf(saved("old"))).containsExactly(0, 1, 2, 3, 4, 5);
+        assertThat(broker.valuesOf("old.rejected")).containsExactlyInAnyOrder("kept", rejectedBySite, "kept later");
     }
 
     /** Saves a batch of the topic's first partition, under the name and number that release 0.2.0 gave it. */
