@@ -184,7 +184,10 @@ class EasilyMissedLinesTest extends TimedLogFixture {
             strings = {
                 "30-11-2026 01-12-2026 02-12-2026",
                 "05-11-2026 30-11-2026 07-12-2026",
-                "12-30-2026 12-31-2026 01-01-2027"
+                "12-30-2026 12-31-2026 01-01-2027",
+                "30-Jan-2027 31-Jan-2027 01-Feb-2027",
+                "31Dec2026 01Jan2027 02Jan2027",
+                "March-31-2027 April-01-2027 April-02-2027"
             })
     void theFilesOfALinkAreAlsoFoundIfTheirDatesEndWithTheYear(String dates) throws Exception {
         turnLinkThrough(dates);
@@ -200,6 +203,47 @@ class EasilyMissedLinesTest extends TimedLogFixture {
 
         assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
         whenUnsure = UncertainLinesPolicy.SEND;
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Mon Tue Wed", "Mo Di Mi", "30-Okt 31-Okt 01-Nov", "01-01-27 15-01-27 02-02-27"})
+    void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
+        turnLinkThrough(names);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("may have been a link to");
+        whenUnsure = UncertainLinesPolicy.SEND;
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfTheLastTargetThatWasSeenIsCompressedOrGone(boolean isGone) throws Exception {
+        turnLinkThrough("23 00 01");
+        Path seen = log.resolveSibling("access-23.log");
+        FileTime modified = Files.getLastModifiedTime(seen);
+        FileTools.compress(seen, Compression.GZIP);
+        Path archive = Files.setLastModifiedTime(Path.of(seen + ".gz"), modified);
+        if (isGone) {
+            Files.delete(archive);
+        }
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
+    }
+
+    @Test
+    void rotatedFilesWithTheNamesOfMonthsAreAllFound() throws Exception {
+        serve(log, 0, 2);
+        ship();
+        Files.move(log, log.resolveSibling("access.log-31-Jan-2027"));
+        serve(log, 2, 2);
+        Files.move(log, log.resolveSibling("access.log-01-Feb-2027"));
+        serve(log, 4, 2);
+
         ship();
 
         assertAllSavedAndNoMore();

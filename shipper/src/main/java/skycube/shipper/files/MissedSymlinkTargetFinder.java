@@ -8,11 +8,13 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.FileOperations;
 import skycube.shipper.refusal.UncertainLinesPolicy;
@@ -38,20 +40,31 @@ public final class MissedSymlinkTargetFinder {
         if (!Files.isSymbolicLink(log) || targets.contains(now)) {
             return;
         }
-        List<Path> seen = targets.stream()
-                .filter(target -> shapeOf(target).equals(shapeOf(now)))
-                .toList();
         // The last one that was seen is the newest by its time, or by its numbers if the files were copied without
         // their times.
         List<Path> lastSeen = Stream.of(
-                        Comparator.comparingLong((Path path) -> path.toFile().lastModified()), NumberOrder.AS_WRITTEN)
-                .flatMap(order -> seen.stream().max(order).stream())
+                        targets.stream()
+                                .filter(target -> shapeOf(target.resolveSibling(now.getFileName()))
+                                        .equals(shapeOf(now)))
+                                .max(Comparator.comparingLong(
+                                        path -> path.toFile().lastModified())),
+                        targets.stream()
+                                .filter(target -> shapeOf(target).equals(shapeOf(now)))
+                                .max(NumberOrder.AS_WRITTEN))
+                .flatMap(Optional::stream)
                 .distinct()
                 .toList();
         for (Path before : lastSeen) {
             var missed = new MissedSymlinkTargetFinder(log, before, now);
-            for (ListedFile file : missed.filesOfSameShape()) {
-                if (!targets.contains(file.uncompressedPath()) && missed.wasTarget(file, whenUnsure)) {
+            List<ListedFile> files = missed.filesOfSameShape();
+            long leftMicros = files.stream()
+                    .filter(file -> file.path().equals(before)
+                            || file.uncompressedPath().equals(before))
+                    .mapToLong(MissedSymlinkTargetFinder::modifiedMicros)
+                    .min()
+                    .orElse(Long.MIN_VALUE);
+            for (ListedFile file : files) {
+                if (!targets.contains(file.uncompressedPath()) && missed.wasTarget(file, leftMicros, whenUnsure)) {
                     targets.add(file.uncompressedPath());
                 }
             }
@@ -62,13 +75,15 @@ public final class MissedSymlinkTargetFinder {
         List<Path> paths = List.of(requireNonNull(now.getRoot()));
         for (int depth = 0; depth < now.getNameCount(); depth++) {
             Path name = now.getName(depth);
+            Path earlier = before.getName(depth);
             var deeper = new ArrayList<Path>();
             for (Path folder : paths) {
                 if (before.startsWith(folder.resolve(name)) && now.startsWith(folder)) {
                     deeper.add(folder.resolve(name));
                 } else if (Files.isDirectory(folder)) {
                     FileOperations.list(folder).stream()
-                            .filter(entry -> shapeOf(entry).equals(shapeOf(folder.resolve(name))))
+                            .filter(entry -> sharesEnds(
+                                    shapeOf(requireNonNull(entry.getFileName())), shapeOf(earlier), shapeOf(name)))
                             .forEach(deeper::add);
                 }
             }
@@ -83,13 +98,33 @@ public final class MissedSymlinkTargetFinder {
         return files;
     }
 
-    /** Its name and its times must agree. Either alone leaves a doubt. */
-    private boolean wasTarget(ListedFile file, UncertainLinesPolicy whenUnsure) throws IOException {
+    /** Whether a name has all that the two targets' names have in common. They may differ in a word, such as a month in any language. */
+    private static boolean sharesEnds(String name, String one, String other) {
+        int start = Arrays.mismatch(one.toCharArray(), other.toCharArray());
+        if (start < 0) {
+            return name.equals(one);
+        }
+        int end = start;
+        while (!other.endsWith(one.substring(end))) {
+            end++;
+        }
+        return name.startsWith(one.substring(0, start).replaceFirst("\\p{L}+$", ""))
+                && name.endsWith(one.substring(end).replaceFirst("^\\p{L}+", ""));
+    }
+
+    /**
+     * Its name and its times must agree. Either alone leaves a doubt.
+     *
+     * @param leftMicros when the earlier target was last written, even if it has been compressed since
+     */
+    private boolean wasTarget(ListedFile file, long leftMicros, UncertainLinesPolicy whenUnsure) throws IOException {
         long from =
                 listed(before).map(MissedSymlinkTargetFinder::modifiedMicros).orElse(Long.MIN_VALUE);
         Optional<ListedFile> present = listed(now);
+        boolean hasOneShape =
+                Stream.of(before, file.path()).allMatch(path -> shapeOf(path).equals(shapeOf(now)));
         List<NumberOrder> rising = Stream.of(NumberOrder.values())
-                .filter(order -> order.compare(before, now) < 0)
+                .filter(order -> hasOneShape && order.compare(before, now) < 0)
                 .toList();
         List<NumberOrder> between = rising.stream()
                 .filter(order -> order.compare(before, file.path()) < 0 && order.compare(file.path(), now) < 0)
@@ -105,9 +140,12 @@ public final class MissedSymlinkTargetFinder {
         if (isNamedAlike && endedBetween) {
             return true;
         }
+        boolean endedLater = endedBetween && modifiedMicros(file) >= leftMicros;
         // Numbers that start over, as the hours of a day do, say nothing of what lies between.
-        boolean mayBeTarget =
-                rising.isEmpty() ? endedBetween && from != Long.MIN_VALUE : livedBetween && !between.isEmpty();
+        boolean startsOver = hasOneShape && rising.isEmpty();
+        boolean mayBeTarget = (startsOver && endedLater)
+                || (livedBetween && !between.isEmpty())
+                || (endedLater && livedBetween && leftMicros != Long.MIN_VALUE && hasSharedNumbers(file.path()));
         return (isNamedAlike || mayBeTarget)
                 && whenUnsure.decide(
                         "%s may have been a link to %s while the shipper was stopped".formatted(log, file.path()),
@@ -120,6 +158,15 @@ public final class MissedSymlinkTargetFinder {
         BigInteger last = order.numbersOf(now).getLast();
         return !order.numbersOf(before).getLast().equals(last)
                 || order.numbersOf(path).getLast().equals(last);
+    }
+
+    private boolean hasSharedNumbers(Path path) {
+        List<BigInteger> earlier = NumberOrder.AS_WRITTEN.numbersOf(before);
+        List<BigInteger> later = NumberOrder.AS_WRITTEN.numbersOf(now);
+        return IntStream.range(0, Math.min(earlier.size(), later.size()))
+                .filter(index -> earlier.get(index).equals(later.get(index)))
+                .mapToObj(later::get)
+                .allMatch(NumberOrder.AS_WRITTEN.numbersOf(path)::contains);
     }
 
     private Optional<ListedFile> listed(Path path) throws IOException {

@@ -14,7 +14,8 @@ enum NumberOrder implements Comparator<Path> {
     MONTH_FIRST("$3-$1-$2");
 
     private static final Pattern NUMBER = Pattern.compile("\\d+");
-    private static final Pattern YEAR_LAST = Pattern.compile("(?<!\\d)(\\d\\d?)\\D(\\d\\d?)\\D(20\\d\\d)(?!\\d)");
+    private static final Pattern YEAR_LAST =
+            Pattern.compile("(?<!\\d)(\\d\\d?)\\D{1,2}(\\d\\d?)\\D{1,2}(20\\d\\d)(?!\\d)");
 
     private final String yearFirst;
 
@@ -24,17 +25,19 @@ enum NumberOrder implements Comparator<Path> {
 
     /** What the paths of one log have in common. */
     static String shapeOf(Path path) {
-        return NUMBER.matcher(RotatedNames.withoutCompression(path.toString())).replaceAll("#");
+        return NUMBER.matcher(textOf(path)).replaceAll("#");
     }
 
     /** The most significant comes first. */
     List<BigInteger> numbersOf(Path path) {
-        return NUMBER.matcher(YEAR_LAST
-                        .matcher(RotatedNames.withoutCompression(path.toString()))
-                        .replaceAll(yearFirst))
+        return NUMBER.matcher(YEAR_LAST.matcher(textOf(path)).replaceAll(yearFirst))
                 .results()
                 .map(number -> new BigInteger(number.group()))
                 .toList();
+    }
+
+    private static String textOf(Path path) {
+        return DateWords.asNumbers(RotatedNames.withoutCompression(path.toString()));
     }
 
     @Override

@@ -92,7 +92,13 @@ public record RotatedFileLocation(
     }
 
     private boolean hasShape(String other) {
-        return REASON.matcher(shape).replaceAll("").equals(REASON.matcher(other).replaceAll(""));
+        return withoutWords(shape).equals(withoutWords(other));
+    }
+
+    /** A month's or a weekday's name is a part of the date. */
+    private static String withoutWords(String shape) {
+        String numbers = DateWords.asNumbers(REASON.matcher(shape).replaceAll(""));
+        return NUMBER.matcher(numbers).replaceAll("#");
     }
 
     private boolean allows(int count) {
