@@ -15,6 +15,19 @@ public interface LogContent extends Closeable {
         return line.compareWith(read(line.offset(), line.length()));
     }
 
+    /** The same text, whose reads decompress as far as they must instead of doing it in steps. */
+    default LogContent blocking() {
+        return (offset, length) -> {
+            while (true) {
+                try {
+                    return read(offset, length);
+                } catch (CompressedContent.NotReached _) {
+                    // The next try goes on from where decompressing has got to.
+                }
+            }
+        };
+    }
+
     /** Reads all of the text, if need be. */
     default boolean holdsLine(Predicate<byte[]> wanted) throws IOException {
         long offset = 0;

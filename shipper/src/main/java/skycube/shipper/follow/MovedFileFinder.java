@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.shipper.files.CompressedContent;
 import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.FolderSearch.Hit;
 import skycube.shipper.files.LogContent;
@@ -58,7 +57,7 @@ final class MovedFileFinder {
         LastReadFile last = text.lastRead().orElseThrow();
         boolean isFound = false;
         for (Hit hit : search.filesAround(last.log())) {
-            if (hit.read(file -> holds(file.content(), text)).orElse(false)) {
+            if (hit.read(file -> holds(file.content().blocking(), text)).orElse(false)) {
                 places.follow(hit, Math.min(last.modifiedMillis(), hit.modifiedMillis()), last.liveAtMillis());
                 isFound = true;
             }
@@ -79,14 +78,8 @@ final class MovedFileFinder {
     }
 
     private static boolean holds(LogContent content, FileProgress text) throws IOException {
-        while (true) {
-            try {
-                return content.key() == text.key()
-                        && text.sharesFirstRecordWith(content)
-                        && text.compareWith(content).kind() == FileMatch.Kind.COMPLETE;
-            } catch (CompressedContent.NotReached _) {
-                // The comparison goes on from where decompressing has got to.
-            }
-        }
+        return content.key() == text.key()
+                && text.sharesFirstRecordWith(content)
+                && text.compareWith(content).kind() == FileMatch.Kind.COMPLETE;
     }
 }

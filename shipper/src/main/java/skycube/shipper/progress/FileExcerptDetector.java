@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
@@ -21,6 +24,7 @@ public final class FileExcerptDetector {
 
     private final ProgressTable table;
     private final LineFormat format;
+    private final Map<LogFile, Long> firstMillisOfArchives = new WeakHashMap<>();
 
     public FileExcerptDetector(ProgressTable table, LineFormat format) {
         this.table = table;
@@ -53,6 +57,12 @@ public final class FileExcerptDetector {
                 }
             }
         }
+        if (unreadArchiveAround(times.get(), file, all).orElse(null) instanceof LogFile archive
+                && !isCopyOf(archive, match.sameUntil(), lines)
+                && holdsFirstRecord(archive, LineBoundaries.forwards(lines))
+                && isPieceOf(archive, lines, times.get())) {
+            return Optional.of(doubt(file, "holds lines of " + archive.listed().path()));
+        }
         return table.texts().stream()
                 .filter(text -> text.isOfSameLogAs(file) && !plainKeys.contains(text.key()))
                 .flatMap(text -> text.times().stream())
@@ -61,13 +71,32 @@ public final class FileExcerptDetector {
                 .map(_ -> doubt(file, "has only lines from the time that another file of its log covers"));
     }
 
+    /** The log's compressed file that began last before those times, if it is not read yet and was written after they began. */
+    private Optional<LogFile> unreadArchiveAround(TimeSpan times, LogFile file, List<LogFile> all) throws IOException {
+        var byFirstMillis = new TreeMap<Long, LogFile>();
+        for (LogFile other : all) {
+            if (other != file
+                    && other.isCompressed()
+                    && other.listed().log().equals(file.listed().log())
+                    && other.listed().modified().toMillis() > times.firstMillis() + OVERLAP_MILLIS
+                    && table.withFinishedArchive(other.fingerprint()).isEmpty()) {
+                if (!firstMillisOfArchives.containsKey(other)) {
+                    TimeSpan.firstIn(other, format).ifPresent(millis -> firstMillisOfArchives.put(other, millis));
+                }
+                byFirstMillis.put(firstMillisOfArchives.getOrDefault(other, Long.MAX_VALUE), other);
+            }
+        }
+        return Optional.ofNullable(byFirstMillis.floorEntry(times.firstMillis()))
+                .map(Map.Entry::getValue);
+    }
+
     private static String doubt(LogFile file, String finding) {
         return file.listed().path() + " " + finding + ". It may be a piece of that file, such as grep makes";
     }
 
     /** Of two files with the same lines in the same places, each line is sent once as it is. */
     private static boolean isCopyOf(LogFile other, long offset, byte[] lines) throws IOException {
-        byte[] there = other.content().read(offset, lines.length);
+        byte[] there = other.content().blocking().read(offset, lines.length);
         return there.length > 0 && Arrays.equals(there, 0, there.length, lines, 0, there.length);
     }
 
@@ -102,6 +131,6 @@ public final class FileExcerptDetector {
 
     private boolean holdsFirstRecord(LogFile file, Stream<byte[]> lines) throws IOException {
         byte[] record = lines.filter(format::hasRecord).findFirst().orElseThrow();
-        return file.content().holdsLine(line -> Arrays.equals(line, record));
+        return file.content().blocking().holdsLine(line -> Arrays.equals(line, record));
     }
 }

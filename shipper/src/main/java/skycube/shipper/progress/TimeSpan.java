@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
+import skycube.shipper.files.LogContent;
 import skycube.shipper.files.LogFile;
 
 /** The times of the first and the last record of some lines. Those between are taken to be roughly in order. */
@@ -19,8 +20,11 @@ public record TimeSpan(long firstMillis, long lastMillis) {
         return of(firstIn(lines, format), lastIn(lines, format));
     }
 
-    /** For a file that is not compressed. */
+    /** It decompresses all of a compressed file. */
     public static Optional<TimeSpan> of(LogFile file, LineFormat format) throws IOException {
+        if (file.isCompressed()) {
+            return ofAll(file.content().blocking(), format);
+        }
         byte[] end = file.content().read(Math.max(0, file.size() - END_BYTES), END_BYTES);
         return of(firstIn(file, format), lastIn(LineBoundaries.whole(end), format));
     }
@@ -31,6 +35,19 @@ public record TimeSpan(long firstMillis, long lastMillis) {
 
     public static Optional<Long> firstIn(byte[] lines, LineFormat format) {
         return firstTime(LineBoundaries.forwards(lines), format);
+    }
+
+    private static Optional<TimeSpan> ofAll(LogContent content, LineFormat format) throws IOException {
+        Optional<Long> first = Optional.empty();
+        Optional<Long> last = Optional.empty();
+        byte[] lines;
+        for (long at = 0;
+                (lines = LineBoundaries.whole(content.read(at, LineBoundaries.BATCH_BYTES))).length > 0;
+                at += lines.length) {
+            first = first.isPresent() ? first : firstIn(lines, format);
+            last = Stream.concat(lastIn(lines, format).stream(), last.stream()).findFirst();
+        }
+        return of(first, last);
     }
 
     private static Optional<Long> lastIn(byte[] lines, LineFormat format) {
