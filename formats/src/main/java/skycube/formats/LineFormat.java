@@ -70,6 +70,20 @@ public interface LineFormat {
         return this;
     }
 
+    /** As {@link #fresh}, but it takes no line by the format's own names of columns. Its {@link #headers} say so. */
+    default LineFormat withUnknownColumns() {
+        return after(fresh().headers().stream()
+                .map(header -> header.replace(W3cExtendedLayout.HEADER, W3cExtendedLayout.UNKNOWN_HEADER))
+                .toList());
+    }
+
+    /** Whether no earlier line bears on these, as after {@link #withHeadersBefore}. */
+    default boolean isSelfContained(byte[] lines) {
+        return headers().isEmpty()
+                || new String(lines, 0, LineBoundaries.end(lines, 0), UTF_8)
+                        .equals(headers().getFirst() + "\n");
+    }
+
     /** A reader of this format that has seen just these {@link #headers}. */
     default LineFormat after(List<String> headers) {
         LineFormat reader = fresh();

@@ -25,6 +25,9 @@ interface LineLayout {
         return List.of();
     }
 
+    /** Takes a line that the format skips. A header then names no column, but stays among the {@link #headers} for a mended format. */
+    default void onSkipped(String line) {}
+
     /** See {@link LineFormat#fresh}. */
     default LineLayout fresh() {
         return this;

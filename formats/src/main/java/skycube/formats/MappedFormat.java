@@ -34,10 +34,12 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
     public ParsedLine parseText(byte[] text) {
         var line = new String(text, ISO_8859_1);
         try {
-            return skip.isPresent()
-                            && skip.get().matcher(new RegexReadLimiter(line)).lookingAt()
-                    ? new ParsedLine.NoRequest()
-                    : layout.split(line, mapping::apply);
+            if (skip.isPresent()
+                    && skip.get().matcher(new RegexReadLimiter(line)).lookingAt()) {
+                layout.onSkipped(line);
+                return new ParsedLine.NoRequest();
+            }
+            return layout.split(line, mapping::apply);
         } catch (BadValue e) {
             return ParsedLine.Misfit.ofValue(String.valueOf(e.getMessage()));
         } catch (RegexReadLimiter.TooManyReads _) {

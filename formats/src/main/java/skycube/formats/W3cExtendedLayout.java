@@ -2,18 +2,24 @@ package skycube.formats;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * W3C's extended format. A line's fields have the names of the latest {@code #Fields} line that names as many, or else the
- * format's own. A {@code #Fields} line without names cancels the earlier ones.
+ * format's own. A {@code #Fields} line without names cancels the earlier ones, and {@code #Fields: ?} the format's own.
  */
 final class W3cExtendedLayout implements LineLayout {
     static final String HEADER = "#Fields:";
+    static final String UNKNOWN_HEADER = HEADER + " ?";
 
-    private final Map<Integer, List<String>> namesByCount = new ConcurrentSkipListMap<>();
+    private record Header(List<String> names, boolean isSkipped) {}
+
+    private static final Header UNKNOWN = new Header(List.of("?"), false);
+
+    private final Map<Integer, Header> headersByCount = new ConcurrentSkipListMap<>();
     private final List<String> usualNames;
 
     /** @param usualNames they hold until a header says otherwise */
@@ -25,7 +31,7 @@ final class W3cExtendedLayout implements LineLayout {
     public List<String> headers() {
         return Stream.concat(
                         Stream.of(HEADER),
-                        namesByCount.values().stream().map(names -> HEADER + " " + String.join(" ", names)))
+                        headersByCount.values().stream().map(header -> HEADER + " " + String.join(" ", header.names)))
                 .toList();
     }
 
@@ -41,25 +47,37 @@ final class W3cExtendedLayout implements LineLayout {
 
     @Override
     public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
-        if (line.startsWith(HEADER)) {
-            learn(Escapes.NONE.undo(line.substring(HEADER.length())));
-        }
+        learn(line, false);
         if (line.startsWith("#")) {
             return new ParsedLine.NoRequest();
         }
         String[] values = line.stripTrailing().split("\t", -1);
-        List<String> names = namesByCount.getOrDefault(values.length, usualNames);
+        var named = Optional.ofNullable(headersByCount.get(values.length)).filter(header -> !header.isSkipped);
+        if (named.isEmpty() && UNKNOWN.equals(headersByCount.get(1))) {
+            return ParsedLine.Misfit.ofLayout(
+                    "the line was stored without its #Fields line, and its file is gone. Among the kept lines, put the names of its columns in place of the ? before it");
+        }
+        List<String> names = named.map(Header::names).orElse(usualNames);
         return names.size() != values.length
                 ? ParsedLine.Misfit.ofLayout("no #Fields line names as many fields as the line has between its tabs")
                 : mapping.apply(name -> names.contains(name) ? Escapes.NONE.undo(values[names.indexOf(name)]) : null);
     }
 
-    private void learn(String header) {
+    @Override
+    public void onSkipped(String line) {
+        learn(line, true);
+    }
+
+    private void learn(String line, boolean isSkipped) {
+        if (!line.startsWith(HEADER)) {
+            return;
+        }
+        String header = Escapes.NONE.undo(line.substring(HEADER.length()));
         if (header.isBlank()) {
-            namesByCount.clear();
+            headersByCount.clear();
         } else {
             List<String> names = namesIn(header);
-            namesByCount.put(names.size(), names);
+            headersByCount.put(names.size(), new Header(names, isSkipped));
         }
     }
 

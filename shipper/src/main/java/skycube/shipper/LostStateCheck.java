@@ -37,6 +37,12 @@ record LostStateCheck(
         logs.adaptToFormat(marks -> readAhead.during(() -> fingerprints.setAtAnySite(marks)));
     }
 
+    /** Of two shippers that have both just found a log to be new, this lets only one send it. Its lines must be in the backlog. */
+    void claim(List<Long> marks) throws IOException, InterruptedException {
+        checkpoint.marksToAsk().addAll(readAhead.during(() -> fingerprints.claim(marks)));
+        run();
+    }
+
     /** Returns the marks that the site has. The others are struck off on the way, so a restart does not begin anew. */
     private List<Long> askForMarks() throws IOException, InterruptedException {
         var unasked = new LinkedHashSet<>(checkpoint.marksToAsk());

@@ -23,6 +23,7 @@ import skycube.shipper.follow.BatchLines;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
 import skycube.shipper.refusal.ShipperStopException;
+import skycube.shipper.state.PendingBatch;
 import skycube.shipper.state.ReadAheadSpoolFile;
 import skycube.shipper.state.RejectedLineStore;
 import skycube.shipper.state.ShipperCheckpoint;
@@ -47,6 +48,7 @@ public final class Shipper implements Closeable {
     private final ReadAhead readAhead;
     private final LeaseKeeper lease;
     private final BatchDelivery delivery;
+    private final LostStateCheck lostState;
     private final boolean wasHolding;
 
     private String lastObstacle = "";
@@ -64,7 +66,7 @@ public final class Shipper implements Closeable {
         rejectedLines = new RejectedLinePolicy(options.format(), checkpoint, rejected);
         wasHolding = rejectedLines.holdsLease();
         logs = new LogFollower(options, checkpoint.progress(), checkpoint.locations(), checkpoint.storedHeaders());
-        assembler = new BatchAssembler(logs::readerOf, sending.oldLines(), checkpoint.acceptance());
+        assembler = new BatchAssembler(options.format(), sending.oldLines(), checkpoint.acceptance());
         try {
             beginLogs(stored.isEmpty() || (options.fromEnd() && checkpoint.isUnused()));
         } catch (IOException | RuntimeException e) {
@@ -75,6 +77,7 @@ public final class Shipper implements Closeable {
         lease = new LeaseKeeper(sending, options.format().delay(), sender, checkpoint, readAhead);
         delivery = new BatchDelivery(
                 checkpoint, sender, new FileFingerprintClient(sender), readAhead, options.whenUnsure());
+        lostState = new LostStateCheck(options, checkpoint, logs, delivery.fingerprints(), readAhead);
     }
 
     /**
@@ -149,11 +152,11 @@ public final class Shipper implements Closeable {
         }
         checkpoint.bindTo(Batch.NO_SITE); // The arguments may name another site now.
         lease.begin();
-        new LostStateCheck(options, checkpoint, logs, delivery.fingerprints(), readAhead).run();
+        lostState.run();
         String route = options.format().description() + " "
                 + sending.nodes().stream().sorted().toList();
         if (checkpoint.changeRoute(route) || wasHolding || rejectedLines.holdsLease() || sending.resendsRejected()) {
-            rejected.sendAgain(logs::readerFor);
+            rejected.sendAgain(options.format());
             // The kept lines now come first, and those that still do not fit will be awaited anew.
             checkpoint.acceptance().stopAwaitingBefore(Long.MAX_VALUE);
         }
@@ -176,12 +179,13 @@ public final class Shipper implements Closeable {
             return false;
         }
         if (!checkpoint.spoolFile().isEmpty()) {
-            ship(checkpoint.spoolFile().take(), once);
+            ReadAheadSpoolFile.Range before = checkpoint.spoolFile().range();
+            ship(logs.withHeaders(checkpoint.spoolFile().take()), before, once);
             return false;
         }
         LogFollower.Look look = logs.read(once ? LogFollower.Mode.ONCE : LogFollower.Mode.FOLLOW);
         readAhead.onLook();
-        ship(look.batchLines(), once);
+        ship(look.batchLines(), ReadAheadSpoolFile.Range.EMPTY, once);
         if (!once && !look.isBehind()) {
             Thread.sleep(BATCH_MILLIS);
             checkpoint.progress().advance(BATCH_MILLIS);
@@ -189,11 +193,20 @@ public final class Shipper implements Closeable {
         return once && look.isDone() && checkpoint.spoolFile().isEmpty();
     }
 
-    private void ship(BatchLines batchLines, boolean once) throws IOException, InterruptedException {
+    /** @param backlog what the backlog held before these lines were taken from it, if they were */
+    private void ship(BatchLines batchLines, ReadAheadSpoolFile.Range backlog, boolean once)
+            throws IOException, InterruptedException {
         boolean isIdle = batchLines.parts().isEmpty();
         long countedBefore = rejectedLines.countedLines();
         if (!isIdle) {
-            checkpoint.beginBatch(assembler.of(batchLines.parts()));
+            PendingBatch batch = assembler.of(batchLines.parts());
+            if (delivery.fingerprints().needsClaim(batch.marksToSet())) {
+                checkpoint.spoolFile().putBack(batchLines, backlog);
+                checkpoint.save();
+                lostState.claim(batch.marksToSet());
+                return;
+            }
+            checkpoint.beginBatch(batch);
             checkpoint.save();
             if (!deliver(true, once)) {
                 return;

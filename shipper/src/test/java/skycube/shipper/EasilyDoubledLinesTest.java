@@ -2,6 +2,7 @@ package skycube.shipper;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +82,48 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
             assertThatThrownBy(this::ship).hasMessageContaining("another shipper follows");
         }
         ship();
+    }
+
+    @Test
+    void ofTwoShippersThatBothFindALogNewOnlyOneSendsIt() throws Exception {
+        serve(log, 0, 2);
+        var isOtherDue = new AtomicBoolean(true);
+        nodes = List.of(batch -> {
+            if (batch.sequence() > 0 && isOtherDue.getAndSet(false)) {
+                assertThatCode(this::shipFromAnotherMachine).doesNotThrowAnyException();
+            }
+            return site.post(batch);
+        });
+        Path own = state;
+
+        assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+        state = own;
+        assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+
+        assertAllSavedAndNoMore();
+    }
+
+    private void shipFromAnotherMachine() throws Exception {
+        state = Files.createDirectory(home.resolve("second"));
+        cluster = "its locks are not seen here";
+        ship();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "10, false", "10, true"})
+    void aPieceOfTheUnreadPartOfACompressedFileIsRefused(int secondsRead, boolean isArchiveOlder) throws Exception {
+        serve(Files.createFile(log), 0, secondsRead);
+        ship();
+        written.clear();
+        serve(log, secondsRead, 60);
+        grep("37\"}");
+        FileTools.compress(Files.move(log, rotated(1)), Compression.GZIP);
+        Files.setLastModifiedTime(
+                isArchiveOlder ? Path.of(rotated(1) + ".gz") : rotated(404),
+                FileTime.fromMillis(System.currentTimeMillis() - 60_000));
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access.log.404");
+        assertThat(site.records()).doesNotHaveDuplicates();
     }
 
     @Test

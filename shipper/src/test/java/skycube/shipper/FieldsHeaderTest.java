@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.FileOperations;
 import skycube.formats.FormatResolver;
-import skycube.testing.KnownBug;
+import skycube.shipper.files.Compression;
 
 class FieldsHeaderTest extends ShippingFixture {
     @Test
@@ -86,7 +89,6 @@ class FieldsHeaderTest extends ShippingFixture {
     }
 
     @Test
-    @KnownBug(value = "lines that were stored without their header do not get it later", failsWith = "saved lines")
     void keptLinesGetAHeaderThatTheWrongFormatSkipped() throws Exception {
         Files.writeString(
                 log,
@@ -98,6 +100,44 @@ class FieldsHeaderTest extends ShippingFixture {
         }
 
         assertThat(site.records()).as("saved lines").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linesThatAnotherFormatKeptAreReadByTheirOwnFilesHeaderOrNotAtAll(boolean isGone) throws Exception {
+        String names = "date time sc-status sc-bytes x-host-header cs-uri-stem";
+        Files.writeString(log, "#Fields: " + names + "\n2027-01-04\t17:00:00\t200\t512\ta.b\t/0\n");
+        ship();
+        FileTools.compress(Files.move(log, isGone ? home.resolve("elsewhere") : rotated(1)), Compression.GZIP);
+        Files.writeString(
+                log,
+                "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem\n2027-01-04\t17:00:01\t512\t200\ta.b\t/1\n");
+        ship();
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+
+        ship();
+
+        assertThat(site.records()).hasSize(isGone ? 1 : 2);
+        for (Path kept : FileOperations.list(state.resolve("rejected"))) {
+            assertThat(kept).content().contains("its file is gone");
+            Files.writeString(kept, Files.readString(kept).replace("#Fields: ?", "#Fields: " + names));
+        }
+        resendsRejected = true;
+        ship();
+        assertThat(site.records()).hasSize(2).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
+    }
+
+    @Test
+    void aHeaderThatTheFormatSkipsNamesNoColumn() throws Exception {
+        Path own = Files.writeString(
+                home.resolve("own.format"),
+                "like = cloudfront\nskip = #\nlayout = tabs date time sc-status sc-bytes x-host-header cs-uri-stem");
+        format = FormatResolver.of(own.toString(), Optional.empty(), Map.of());
+        Files.writeString(log, "#Fields: a b c d e f\n2027-01-04\t17:00:00\t200\t512\ta.b\t/x\n");
+
+        ship();
+
+        assertThat(site.records()).singleElement().asString().contains("\"status\":200,\"bytes\":512");
     }
 
     @Test

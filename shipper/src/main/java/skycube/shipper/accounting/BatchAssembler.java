@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineBoundaries;
@@ -21,15 +20,13 @@ import skycube.shipper.state.PendingBatch;
 public final class BatchAssembler {
     private static final Logger LOG = LoggerFactory.getLogger(BatchAssembler.class);
 
-    private final Function<RawLineChunk, LineFormat> readers;
+    private final LineFormat format;
     private final OldLinesPolicy oldLines;
     private final LogAcceptanceStates acceptance;
     private final Set<String> logsWithSkippedLines = new HashSet<>();
 
-    /** @param readers gives a reader of the format for each part, in their order */
-    public BatchAssembler(
-            Function<RawLineChunk, LineFormat> readers, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
-        this.readers = readers;
+    public BatchAssembler(LineFormat format, OldLinesPolicy oldLines, LogAcceptanceStates acceptance) {
+        this.format = format;
         this.oldLines = oldLines;
         this.acceptance = acceptance;
     }
@@ -38,7 +35,7 @@ public final class BatchAssembler {
     public PendingBatch of(List<RawLineChunk> parts) {
         var body = new BodyWriter();
         for (RawLineChunk part : parts) {
-            LineFormat reader = part.formatOr(readers.apply(part));
+            LineFormat reader = part.formatOr(format).fresh();
             LineBoundaries.forwards(part.lines()).forEach(line -> body.add(unlessSkipped(reader.parse(line), part)));
         }
         return new PendingBatch(body.compress(), parts, RawLineChunk.marksDue(parts));

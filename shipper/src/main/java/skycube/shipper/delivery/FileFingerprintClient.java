@@ -1,13 +1,20 @@
 package skycube.shipper.delivery;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.github.luben.zstd.Zstd;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -29,6 +36,15 @@ public final class FileFingerprintClient {
 
     private final RetryingSender sender;
 
+    /** The site lacked these marks when it was asked. */
+    private final Set<Long> unclaimed = new HashSet<>();
+
+    /** Blank lines in a pattern of this process's own. The site refuses a second body under one name and number. */
+    private final byte[] claimBody = Zstd.compress((Long.toBinaryString(new SecureRandom().nextLong()) + "1")
+            .replace('0', ' ')
+            .replace('1', '\n')
+            .getBytes(US_ASCII));
+
     /**
      * It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all
      * time out.
@@ -46,7 +62,7 @@ public final class FileFingerprintClient {
             if (sender.deliver(request(left.removeFirst(), 1, site)) instanceof BatchVerdict.OtherSite other) {
                 return Optional.of(other);
             }
-            tryTogether(left, 1, site).forEach((mark, reply) -> {
+            tryTogether(left, mark -> request(mark, 1, site)).forEach((mark, reply) -> {
                 if (reply.hasReceipt()) {
                     left.remove(mark);
                 }
@@ -75,22 +91,55 @@ public final class FileFingerprintClient {
             } catch (RetryingSender.SequenceConflict _) {
                 isKnown.put(first, true);
             }
-            tryTogether(left, 0, site).forEach((mark, reply) -> {
+            String asked = site;
+            tryTogether(left, mark -> request(mark, 0, asked)).forEach((mark, reply) -> {
                 if (reply.hasReceipt() || reply.status() == 409) {
                     isKnown.put(mark, !reply.hasReceipt());
                     left.remove(mark);
                 }
             });
         }
+        isKnown.keySet().stream()
+                .filter(mark -> !isKnown.getOrDefault(mark, true))
+                .forEach(unclaimed::add);
         return isKnown;
     }
 
+    public boolean needsClaim(List<Long> marks) {
+        return marks.stream().anyMatch(unclaimed::contains);
+    }
+
+    /** Returns those of the marks that another shipper has claimed since the site was asked. The site then has them. */
+    public List<Long> claim(List<Long> marks) throws InterruptedException {
+        String site = sender.siteName();
+        LongFunction<Batch> claim = mark -> new Batch(nameOf(~mark), 1, site, claimBody);
+        var left = new LinkedHashSet<>(marks);
+        left.retainAll(unclaimed);
+        var lost = new ArrayList<Long>();
+        while (!left.isEmpty()) {
+            long first = left.removeFirst();
+            try {
+                sender.deliver(claim.apply(first));
+            } catch (RetryingSender.SequenceConflict _) {
+                lost.add(first);
+            }
+            tryTogether(left, claim).forEach((mark, reply) -> {
+                if (reply.hasReceipt()) {
+                    left.remove(mark);
+                }
+            });
+        }
+        var _ = set(lost, site);
+        marks.forEach(unclaimed::remove);
+        return lost;
+    }
+
     /** Each request waits for a commit of the site's log, so thousands of them would take minutes one by one. */
-    private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, long sequence, String site)
+    private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, LongFunction<Batch> requests)
             throws InterruptedException {
         List<Long> some = marks.stream().limit(together).toList();
-        List<RetryingSender.Reply> replies = sender.tryTogether(
-                some.stream().map(mark -> request(mark, sequence, site)).toList());
+        List<RetryingSender.Reply> replies =
+                sender.tryTogether(some.stream().map(requests::apply).toList());
         if (replies.stream().anyMatch(RetryingSender.Reply::mayPass)) {
             together = Math.ceilDiv(together, 2);
         } else if (replies.size() == together) {
@@ -100,6 +149,10 @@ public final class FileFingerprintClient {
     }
 
     private static Batch request(long mark, long sequence, String site) {
-        return new Batch(PREFIX + HexFormat.of().toHexDigits(mark), sequence, site, NO_RECORDS);
+        return new Batch(nameOf(mark), sequence, site, NO_RECORDS);
+    }
+
+    private static String nameOf(long mark) {
+        return PREFIX + HexFormat.of().toHexDigits(mark);
     }
 }

@@ -122,6 +122,14 @@ public final class FolderSearch {
         return new Pass();
     }
 
+    /** Whether it is the log, or has a name that rotation is known or likely to give its files. */
+    public boolean mayBeFileOf(Path logFile, Path file) {
+        return file.equals(logFile)
+                || isRotatedName(logFile, file)
+                || isRotatedNameWithExtension(logFile, file)
+                || finder.hasPlaceFor(LogFinder.nameOf(logFile), LogFinder.nameOf(file));
+    }
+
     public static boolean isRotatedName(Path logFile, Path file) {
         String logName = LogFinder.nameOf(logFile);
         String name = LogFinder.nameOf(file);

@@ -81,6 +81,10 @@ public final class LogFinder {
         return paths;
     }
 
+    boolean hasPlaceFor(String logName, String name) {
+        return places.stream().anyMatch(place -> place.logName().equals(logName) && place.fits(name));
+    }
+
     private SortedMap<Path, Map<String, Sought>> soughtByFolder() throws IOException {
         var folders = new TreeMap<Path, Map<String, Sought>>();
         for (Path log : logs) {

@@ -42,11 +42,6 @@ final class FileHeaders {
     /** For a log with none stored, those of the files that are older than each one. */
     private final Map<LogFile, List<String>> foundBefore = new WeakHashMap<>();
 
-    /** Likewise, those with which each file begins, by its marks. */
-    private final Map<Long, List<String>> foundByMark = new HashMap<>();
-
-    private final Map<String, LineFormat> sendersByLog = new HashMap<>();
-
     /** @param stored the checkpoint's headers, which this keeps up to date */
     FileHeaders(LineFormat format, ProgressTable table, List<Path> logs, Map<String, List<String>> stored) {
         this.format = format;
@@ -69,26 +64,12 @@ final class FileHeaders {
                 foundBefore.put(file, reader.headers());
                 search(file, BEGINNING_BYTES, reader);
                 foundByLog.put(log, reader.headers());
-                FileFingerprints.possibleFor(file, format).forEach(mark -> foundByMark.put(mark, reader.headers()));
             }
         }
     }
 
-    LineFormat readerFor(String log) {
+    private LineFormat readerFor(String log) {
         return format.after(foundByLog.getOrDefault(log, List.of()));
-    }
-
-    /**
-     * For the chunk that is sent next. One that release 0.2.0 or another format has put into the backlog has no headers before it.
-     * It rests on those of its file, or if that is gone, of the log's earlier chunks.
-     */
-    LineFormat readerOf(RawLineChunk chunk) {
-        for (long mark : chunk.marks()) {
-            if (foundByMark.remove(mark) instanceof List<String> ofFile) {
-                sendersByLog.put(chunk.log(), format.after(ofFile));
-            }
-        }
-        return sendersByLog.computeIfAbsent(chunk.log(), this::readerFor);
     }
 
     byte[] putBefore(LinesRead.Part part) throws IOException {

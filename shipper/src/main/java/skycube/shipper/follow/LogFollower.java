@@ -11,7 +11,6 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineBoundaries;
-import skycube.formats.LineFormat;
 import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
@@ -59,6 +58,7 @@ public final class LogFollower implements Closeable {
     private final EmptyLogTracker emptyLogs;
     private final UnsentLineReader unsent;
     private final FileHeaders headers;
+    private final MissingHeaderRestorer missingHeaders;
     private final LogReader reader;
     private final OldestUnreadTimeFinder oldestUnread;
     private final MissingLinesReporter missingLines;
@@ -89,6 +89,7 @@ public final class LogFollower implements Closeable {
         headers = new FileHeaders(options.format(), progress, logs, storedHeaders);
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
+        missingHeaders = new MissingHeaderRestorer(options.format(), search, logs);
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
         movedFiles = new MovedFileFinder(search, places);
         emptyLogs = new EmptyLogTracker(logs, locations.emptyLogs(), progress, movedFiles, places, search);
@@ -131,14 +132,13 @@ public final class LogFollower implements Closeable {
         return logs;
     }
 
-    /** A reader of the format that knows the headers that the log had at this start. */
-    public LineFormat readerFor(String log) {
-        return headers.readerFor(log);
-    }
-
-    /** A reader for the chunk that is sent next. */
-    public LineFormat readerOf(RawLineChunk chunk) {
-        return headers.readerOf(chunk);
+    /** Gives the lines that are sent next any {@code #Fields} lines that they lack. */
+    public BatchLines withHeaders(BatchLines lines) throws IOException {
+        var chunks = new ArrayList<RawLineChunk>();
+        for (RawLineChunk chunk : lines.parts()) {
+            chunks.add(missingHeaders.complete(chunk));
+        }
+        return new BatchLines(chunks, lines.throughMillis());
     }
 
     /** Whether the log has surely not been followed before this start. */

@@ -92,6 +92,15 @@ public final class ReadAheadSpoolFile {
         return new BatchLines(parts, throughMillis);
     }
 
+    /** Undoes the last {@link #take}, which began at that range. If the range is empty, the lines come from their logs instead. */
+    public void putBack(BatchLines batchLines, Range before) throws IOException {
+        if (before.equals(Range.EMPTY)) {
+            append(batchLines);
+        } else {
+            range = before;
+        }
+    }
+
     public boolean holds(Predicate<RawLineChunk> wanted) throws IOException {
         for (long at = range.start(); at < range.end(); ) {
             Entry entry = entryAt(at);

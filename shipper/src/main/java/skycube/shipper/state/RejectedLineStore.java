@@ -1,13 +1,11 @@
 package skycube.shipper.state;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,11 +15,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +25,6 @@ import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.follow.BatchLines;
-import skycube.shipper.follow.RawLineChunk;
 
 /**
  * The lines that did not count, as their logs had them, in files that an operator can read and the shipper can send again.
@@ -51,7 +45,6 @@ public final class RejectedLineStore {
 
     private static final String SUFFIX = ".tsv";
     private static final String DOUBTFUL_SUFFIX = ".perhaps-saved" + SUFFIX;
-    private static final int COLUMNS = 4;
 
     /** @param line with its line feed */
     public record Entry(String log, String reason, byte[] line, boolean mayBeSaved) {
@@ -90,19 +83,15 @@ public final class RejectedLineStore {
         checkpoint.cuts().clear();
     }
 
-    /**
-     * Moves the lines to the front of the backlog, and saves the checkpoint.
-     *
-     * @param newReader gives a reader of the format for a log
-     */
-    public void sendAgain(Function<String, LineFormat> newReader) throws IOException {
-        var readers = new HashMap<String, LineFormat>();
+    /** Moves the lines to the front of the backlog, and saves the checkpoint. */
+    public void sendAgain(LineFormat format) throws IOException {
+        var reader = new RejectedRowReader(format);
         ReadAheadSpoolFile spoolFile = checkpoint.spoolFile();
         long laterLinesEnd = spoolFile.range().end();
         for (Path file : files()) {
             if (!file.toString().endsWith(DOUBTFUL_SUFFIX)) {
                 LOG.info("Sending the lines of {} again", file);
-                copyToBacklog(file, spoolFile, log -> readers.computeIfAbsent(log, newReader));
+                copyToBacklog(file, spoolFile, reader);
                 checkpoint.cuts().put(LogFinder.nameOf(file), 0L);
             }
         }
@@ -169,7 +158,7 @@ public final class RejectedLineStore {
         return text.replace('\t', ' ').replace('\n', ' ');
     }
 
-    private static void copyToBacklog(Path file, ReadAheadSpoolFile spoolFile, Function<String, LineFormat> readers)
+    private static void copyToBacklog(Path file, ReadAheadSpoolFile spoolFile, RejectedRowReader reader)
             throws IOException {
         long size = Files.size(file);
         for (long offset = 0; offset < size; ) {
@@ -181,27 +170,8 @@ public final class RejectedLineStore {
                         Math.min(size - offset, LineBoundaries.MAX_LINE_BYTES + LineBoundaries.BATCH_BYTES));
                 rows = Arrays.copyOf(rows, LineBoundaries.end(rows, 0));
             }
-            spoolFile.append(new BatchLines(partsOf(rows, readers), BatchLines.UNKNOWN));
+            spoolFile.append(new BatchLines(reader.chunksOf(rows), BatchLines.UNKNOWN));
             offset += rows.length;
         }
-    }
-
-    /** A row that an operator has cut down to its line is taken too. */
-    private static List<RawLineChunk> partsOf(byte[] rows, Function<String, LineFormat> readers) {
-        var byLog = new LinkedHashMap<String, ByteArrayOutputStream>();
-        for (String row : new String(rows, ISO_8859_1).split("\n")) {
-            String[] cells = row.split("\t", COLUMNS);
-            boolean isWhole = cells.length == COLUMNS;
-            String log = isWhole ? new String(cells[1].getBytes(ISO_8859_1), UTF_8) : "";
-            byLog.computeIfAbsent(log, _ -> new ByteArrayOutputStream())
-                    .writeBytes(((isWhole ? cells[COLUMNS - 1] : row) + "\n").getBytes(ISO_8859_1));
-        }
-        return byLog.entrySet().stream()
-                .map(log -> new RawLineChunk(
-                        log.getKey(),
-                        readers.apply(log.getKey())
-                                .withHeadersBefore(log.getValue().toByteArray()),
-                        RawLineChunk.Origin.REJECTED))
-                .toList();
     }
 }
