@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -22,9 +23,12 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Asks Kafka about topics and groups. A failure is a {@link KafkaException}. Any thread may call it. */
 record Brokers(Admin admin) implements AutoCloseable {
@@ -68,6 +72,20 @@ record Brokers(Admin admin) implements AutoCloseable {
                             .count()));
         } catch (UnknownTopicOrPartitionException _) {
             return Optional.empty();
+        }
+    }
+
+    /** It is false if there is no such topic, or this client may not see its settings. */
+    boolean isKnownToBeCompacted(String name) {
+        try {
+            return await(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, name)))
+                            .all())
+                    .values()
+                    .stream()
+                    .anyMatch(config -> config.get("cleanup.policy") instanceof ConfigEntry policy
+                            && String.valueOf(policy.value()).contains("compact"));
+        } catch (UnknownTopicOrPartitionException | AuthorizationException | UnsupportedVersionException _) {
+            return false;
         }
     }
 

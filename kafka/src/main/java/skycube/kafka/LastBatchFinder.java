@@ -1,9 +1,11 @@
 package skycube.kafka;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
@@ -20,6 +22,7 @@ import skycube.shipper.delivery.RetryingSender;
 record LastBatchFinder(
         String producer, String site, LineFormat format, RetryingSender sender, PartitionSender.History history) {
     private static final long FIRST_SCAN_OFFSETS = 4_096;
+    private static final int SHORT_TRIES_PER_FULL_ONE = 64;
 
     /** @param progress where the partition stood while the batch was under way */
     record Found(
@@ -43,7 +46,7 @@ record LastBatchFinder(
     Optional<Found> among(List<ConsumerRecord<byte[], byte[]>> records, long end) throws InterruptedException {
         var headers = new PartitionHeaders(format, before(records.getFirst()));
         List<ParsedLine> lines = records.stream().map(headers::parse).toList();
-        for (int first = lines.size() - 1; first >= 0; first--) {
+        for (int first : likeliestFirst(records)) {
             var body = new BodyWriter();
             lines.subList(first, lines.size()).forEach(body::add);
             var batch = new Batch(producer, end, site, body.compress());
@@ -53,6 +56,17 @@ record LastBatchFinder(
             }
         }
         return Optional.empty();
+    }
+
+    /** The indexes of the records. A batch is usually short or full, and seldom begins amid records of one millisecond. */
+    private static List<Integer> likeliestFirst(List<ConsumerRecord<byte[], byte[]>> records) {
+        return IntStream.range(0, records.size())
+                .boxed()
+                .sorted(Comparator.comparing((Integer index) -> index > 1
+                                && records.get(index).timestamp()
+                                        == records.get(index - 1).timestamp())
+                        .thenComparing(index -> Math.min(index * SHORT_TRIES_PER_FULL_ONE, records.size() - index)))
+                .toList();
     }
 
     private Progress before(ConsumerRecord<byte[], byte[]> record) {

@@ -26,7 +26,13 @@ final class PartitionHeaders {
     }
 
     ParsedLine parse(ConsumerRecord<byte[], byte[]> record) {
-        ParsedLine parsed = RejectedRecord.readerOf(record, reader).parse(PartitionSender.lineOf(record));
+        LineFormat format = RejectedRecord.readerOf(record, reader);
+        if (RecordLines.hasSeveral(record)) {
+            return format.fresh().parse(RecordLines.joined(record)) instanceof ParsedLine.Misfit misfit
+                    ? misfit
+                    : ParsedLine.Misfit.ofLayout("the record has several lines. Have its writer send each as a record");
+        }
+        ParsedLine parsed = format.parse(RecordLines.joined(record));
         if (!(parsed instanceof ParsedLine.Request)) {
             note(record);
         }
@@ -34,7 +40,13 @@ final class PartitionHeaders {
     }
 
     void note(ConsumerRecord<byte[], byte[]> record) {
-        keeper.noteIfHeader(PartitionSender.lineOf(record));
+        note(record, keeper);
+    }
+
+    private static void note(ConsumerRecord<byte[], byte[]> record, LineFormat reader) {
+        if (!RecordLines.hasSeveral(record)) {
+            reader.noteIfHeader(RecordLines.joined(record));
+        }
     }
 
     List<String> present() {
@@ -59,10 +71,7 @@ final class PartitionHeaders {
             return progress;
         }
         LineFormat reader = format.fresh();
-        history.scan(
-                Math.max(0, progress.done() - SEARCHED_RECORDS),
-                progress.done(),
-                record -> reader.noteIfHeader(PartitionSender.lineOf(record)));
+        history.scan(Math.max(0, progress.done() - SEARCHED_RECORDS), progress.done(), record -> note(record, reader));
         return progress.withHeaders(reader.headers());
     }
 }

@@ -195,7 +195,8 @@ final class PartitionSender {
     private Stream<Long> millisOf(Progress progress, List<ConsumerRecord<byte[], byte[]>> records) {
         LineFormat reader = format.after(progress.headers());
         return records.stream()
-                .flatMap(record -> RejectedRecord.readerOf(record, reader).millisOfLine(lineOf(record)).stream());
+                .flatMap(record ->
+                        RejectedRecord.readerOf(record, reader).millisOfLine(RecordLines.joined(record)).stream());
     }
 
     private BatchVerdict deliverOnceInService(Batch batch) throws InterruptedException {
@@ -230,16 +231,5 @@ final class PartitionSender {
         }
         rejected.removeIf(history::isKept);
         return rejected;
-    }
-
-    /** A record is one request, even if its JSON is spread over several lines. A tombstone is none. */
-    static byte[] lineOf(ConsumerRecord<byte[], byte[]> record) {
-        byte[] line = record.value() == null ? new byte[0] : record.value().clone();
-        for (int at = 0; at < line.length; at++) {
-            if (line[at] == '\n' || line[at] == '\r') {
-                line[at] = ' ';
-            }
-        }
-        return line;
     }
 }

@@ -41,7 +41,7 @@ record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, St
     }
 
     private static long digestOf(String producer, String origin, ConsumerRecord<byte[], byte[]> record) {
-        return Digest.of(producer + " " + origin + " " + Digest.of(PartitionSender.lineOf(record)));
+        return Digest.of(producer + " " + origin + " " + Digest.of(RecordLines.joined(record)));
     }
 
     /** Where a record of the rejected topic came from. */
@@ -73,7 +73,7 @@ record RejectedRecord(ConsumerRecord<byte[], byte[]> record, String producer, St
     /** For a record that is too large for the topic. Its value is empty, since a cut one could pass for a whole line. */
     ProducerRecord<byte[], byte[]> referenceFor(String topic) {
         var reference = withHeaders(new ProducerRecord<>(topic, new byte[0]));
-        byte[] line = PartitionSender.lineOf(record);
+        byte[] line = RecordLines.joined(record);
         reference.headers().add("skycube-beginning", Arrays.copyOf(line, Math.min(line.length, BEGINNING_BYTES)));
         return reference;
     }

@@ -10,6 +10,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import skycube.shipper.refusal.ShipperStopException;
 
 /** The topic that keeps the records which do not count. Any thread may call it. */
 final class RejectedTopic {
@@ -35,7 +36,16 @@ final class RejectedTopic {
     void createIfMissing() {
         if (brokers.describe(name).isEmpty()) {
             brokers.create(new NewTopic(name, Optional.of(1), Optional.empty())
-                    .configs(Map.of("max.message.bytes", Integer.toString(MAX_RECORD_BYTES))));
+                    .configs(Map.of(
+                            "max.message.bytes", Integer.toString(MAX_RECORD_BYTES), "cleanup.policy", "delete")));
+        }
+    }
+
+    void requireNotCompacted() {
+        if (brokers.isKnownToBeCompacted(name)) {
+            throw new ShipperStopException(
+                    name
+                            + " is compacted, and would keep only one record of each key. Set its cleanup.policy to delete, or give another --rejected-topic");
         }
     }
 

@@ -33,6 +33,7 @@ record TopicSetUp(Brokers brokers, SourceOptions options) {
         try {
             Brokers.Topic topic = brokers.describe(options.topic())
                     .orElseThrow(() -> new UnknownTopicOrPartitionException("there is no such topic"));
+            rejectedTopic.requireNotCompacted();
             prepareGroup(topic);
             rejectedTopic.createIfMissing();
             return topic;

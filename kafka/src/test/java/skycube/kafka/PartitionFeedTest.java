@@ -211,6 +211,18 @@ class PartitionFeedTest {
         assertThat(feed.rejected().getFirst().fields()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"varnish", "cloudfront", "json"})
+    void aRecordOfSeveralLinesIsRejectedInsteadOfCountingAsOneOrNone(String name) throws InterruptedException {
+        format = FormatResolver.of(name, Optional.empty(), Map.of());
+        String line = "1.2.3.4 - - [04/Jan/2027:17:00:00 +0000] \"GET http://a.b/ HTTP/1.1\" 200 55 \"-\" \"ua\"\n";
+
+        Batch batch =
+                sendNext(resumed(Progress.at(0, "fra")), (name.equals("varnish") ? line : "#Version: 1.0\n") + line);
+
+        assertThat(new String(Zstd.decompress(batch.body()), UTF_8)).contains("skycube_unfit", "several lines");
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         var site = new RetryingSender.Destination() {
             @Override

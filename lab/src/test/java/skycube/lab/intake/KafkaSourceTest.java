@@ -336,6 +336,15 @@ class KafkaSourceTest {
         assertThat(broker.valuesOf("old.rejected")).containsExactlyInAnyOrder("kept", rejectedBySite, "kept later");
     }
 
+    @Test
+    void aRejectedTopicThatIsCompactedIsRefused() throws Exception {
+        broker.createTopic("keyed", 1);
+        var compacted = new NewTopic("keyed.rejected", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+        broker.admin().createTopics(List.of(compacted)).all().get();
+
+        assertThat(exitCodeOf("keyed", "--once")).isEqualTo(2);
+    }
+
     /** Saves a batch of the topic's first partition, under the name and number that release 0.2.0 gave it. */
     private static void saveAsLastRelease(String topic, int from, int to) throws Exception {
         var id = broker.admin()
