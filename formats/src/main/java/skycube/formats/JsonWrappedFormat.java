@@ -41,6 +41,11 @@ final class JsonWrappedFormat implements LineFormat {
     }
 
     @Override
+    public boolean contradictsOwnNames() {
+        return content.contradictsOwnNames();
+    }
+
+    @Override
     public LineFormat fresh() {
         return new JsonWrappedFormat(member, content.fresh());
     }

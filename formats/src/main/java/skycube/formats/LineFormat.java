@@ -52,6 +52,11 @@ public interface LineFormat {
         return Set.of();
     }
 
+    /** The members of a JSON line by which a stock format tells a server's own messages from requests. */
+    default Set<String> fieldsOfMessages() {
+        return Set.of();
+    }
+
     /** How long after its time a line may appear in the log. */
     default Duration delay() {
         return Duration.ZERO;
@@ -75,6 +80,11 @@ public interface LineFormat {
         return after(fresh().headers().stream()
                 .map(header -> header.replace(W3cExtendedLayout.HEADER, W3cExtendedLayout.UNKNOWN_HEADER))
                 .toList());
+    }
+
+    /** Whether it has seen a header without which its lines would fit the format all the same, and be misread. */
+    default boolean contradictsOwnNames() {
+        return false;
     }
 
     /** Whether no earlier line bears on these, as after {@link #withHeadersBefore}. */

@@ -28,6 +28,11 @@ interface LineLayout {
     /** Takes a line that the format skips. A header then names no column, but stays among the {@link #headers} for a mended format. */
     default void onSkipped(String line) {}
 
+    /** See {@link LineFormat#contradictsOwnNames}. */
+    default boolean contradictsOwnNames() {
+        return false;
+    }
+
     /** See {@link LineFormat#fresh}. */
     default LineLayout fresh() {
         return this;

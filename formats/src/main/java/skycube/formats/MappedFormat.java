@@ -26,6 +26,16 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
     }
 
     @Override
+    public Set<String> fieldsOfMessages() {
+        return skip.isPresent() && layout instanceof JsonLayout ? Set.of("level", "logger", "msg", "time") : Set.of();
+    }
+
+    @Override
+    public boolean contradictsOwnNames() {
+        return layout.contradictsOwnNames();
+    }
+
+    @Override
     public LineFormat fresh() {
         return new MappedFormat(description, layout.fresh(), skip, mapping, delay);
     }

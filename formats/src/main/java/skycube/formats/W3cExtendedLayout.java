@@ -51,16 +51,30 @@ final class W3cExtendedLayout implements LineLayout {
         if (line.startsWith("#")) {
             return new ParsedLine.NoRequest();
         }
-        String[] values = line.stripTrailing().split("\t", -1);
+        String[] values = valuesIn(line);
         var named = Optional.ofNullable(headersByCount.get(values.length)).filter(header -> !header.isSkipped);
         if (named.isEmpty() && UNKNOWN.equals(headersByCount.get(1))) {
             return ParsedLine.Misfit.ofLayout(
-                    "the line was stored without its #Fields line, and its file is gone. Among the kept lines, put the names of its columns in place of the ? before it");
+                    "the line's #Fields line is unknown. Send it with each batch, or among a shipper's kept lines put its names in place of the ?");
         }
         List<String> names = named.map(Header::names).orElse(usualNames);
         return names.size() != values.length
                 ? ParsedLine.Misfit.ofLayout("no #Fields line names as many fields as the line has between its tabs")
                 : mapping.apply(name -> names.contains(name) ? Escapes.NONE.undo(values[names.indexOf(name)]) : null);
+    }
+
+    /** A tab at the end may stand before an empty field, or after the last. */
+    private String[] valuesIn(String line) {
+        String[] values = line.split("\t", -1);
+        values[values.length - 1] = values[values.length - 1].stripTrailing();
+        return headersByCount.containsKey(values.length) || usualNames.size() == values.length
+                ? values
+                : line.stripTrailing().split("\t", -1);
+    }
+
+    @Override
+    public boolean contradictsOwnNames() {
+        return headersByCount.get(usualNames.size()) instanceof Header header && !header.names.equals(usualNames);
     }
 
     @Override

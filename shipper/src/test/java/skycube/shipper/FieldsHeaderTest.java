@@ -119,12 +119,26 @@ class FieldsHeaderTest extends ShippingFixture {
 
         assertThat(site.records()).hasSize(isGone ? 1 : 2);
         for (Path kept : FileOperations.list(state.resolve("rejected"))) {
-            assertThat(kept).content().contains("its file is gone");
+            assertThat(kept).content().contains("#Fields line is unknown");
             Files.writeString(kept, Files.readString(kept).replace("#Fields: ?", "#Fields: " + names));
         }
         resendsRejected = true;
         ship();
         assertThat(site.records()).hasSize(2).allMatch(record -> record.contains("\"status\":200,\"bytes\":512"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " cs(Referer)"})
+    void aTabAtTheEndMayStandBeforeAnEmptyFieldOrAfterTheLast(String lastName) throws Exception {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        Files.writeString(
+                log,
+                "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem%s\n2027-01-04\t17:00:00\t200\t512\ta.b\t/x\t\n"
+                        .formatted(lastName));
+
+        ship();
+
+        assertThat(site.records()).hasSize(1);
     }
 
     @Test

@@ -56,7 +56,7 @@ public final class IngestService {
             this(body, format, LineSyntax.STRICT, encoding, sequence, peer, null);
         }
 
-        private String source() {
+        String source() {
             return sequence == null ? peer : sequence.producer();
         }
     }
@@ -70,6 +70,7 @@ public final class IngestService {
     private final Function<Submission, CompletableFuture<Outcome>> log;
     private final RequestMemoryBudget memoryBudget;
     private final LineReaderPool readers = new LineReaderPool();
+    private final ReorderingSenders reordering = new ReorderingSenders();
     private final RejectedLines rejectedLines = new RejectedLines();
     private final LongAdder decodedBytes = new LongAdder();
     private final LongAdder savedRecords = new LongAdder();
@@ -104,7 +105,7 @@ public final class IngestService {
     public Outcome take(Request request) throws BodyException {
         try (var share = memoryBudget.new Share()) {
             share.growFor(0);
-            var body = new RequestBody(request, share, readers);
+            var body = new RequestBody(request, share, readers, reordering);
             for (int parses = 1; ; parses++) {
                 SiteTime now = clock.get();
                 Schema schema = siteSchema.get();

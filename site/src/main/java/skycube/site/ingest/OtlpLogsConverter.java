@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Schema;
+import skycube.formats.LineFormat;
 import skycube.site.ingest.OtlpMessageReader.Member;
 
 /**
@@ -43,6 +49,9 @@ final class OtlpLogsConverter {
     private static final JsonFactory JSON = new JsonFactory();
 
     private final OtlpMessageReader in;
+    private final Set<String> members;
+    private final List<String> columns;
+    /** The members, and those that only show whether a record is a request. */
     private final List<String> names;
     /** The names, and each one's ends after a dot, which the entries of nested maps may have. */
     private final Map<String, String> wanted = new HashMap<>();
@@ -72,9 +81,11 @@ final class OtlpLogsConverter {
             fields.merge(name, value, (own, other) -> own == Empty.VALUE ? other : own);
         }
 
-        boolean hasOwnValues() {
+        boolean hasOwnValues(Set<String> members) {
             return fields.entrySet().stream()
-                    .anyMatch(field -> field.getValue() != Empty.VALUE && !OTHER_TIMES.contains(field.getKey()));
+                    .anyMatch(field -> field.getValue() != Empty.VALUE
+                            && members.contains(field.getKey())
+                            && !OTHER_TIMES.contains(field.getKey()));
         }
 
         /** It is 0 if the record has no time. */
@@ -83,11 +94,17 @@ final class OtlpLogsConverter {
         }
     }
 
-    private OtlpLogsConverter(OtlpMessageReader in, Set<String> members, RequestMemoryBudget.Share share) {
+    private OtlpLogsConverter(OtlpMessageReader in, LineSyntax syntax, Schema schema, RequestMemoryBudget.Share share) {
         this.share = share;
         this.lines = new BudgetedBytes(share);
         this.in = in;
-        this.names = members.stream().sorted().toList();
+        members = syntax.members(schema);
+        columns = schema.fields().stream().map(field -> field.name()).toList();
+        Set<String> ofMessages = syntax.mapping() instanceof LineFormat format ? format.fieldsOfMessages() : Set.of();
+        names = Stream.concat(members.stream(), ofMessages.stream())
+                .distinct()
+                .sorted()
+                .toList();
         for (String name : names) {
             Stream.iterate(
                             name,
@@ -97,9 +114,9 @@ final class OtlpLogsConverter {
         }
     }
 
-    static InputStream toLines(OtlpMessageReader in, Set<String> members, RequestMemoryBudget.Share share)
+    static InputStream toLines(OtlpMessageReader in, LineSyntax syntax, Schema schema, RequestMemoryBudget.Share share)
             throws IOException {
-        var logs = new OtlpLogsConverter(in, members, share);
+        var logs = new OtlpLogsConverter(in, syntax, schema, share);
         in.request(new Member(1, "resourceLogs", logs::readResourceLogs));
         share.growFor((int) logs.lines.length()); // They are parsed like a body of that length.
         return logs.lines.replay();
@@ -115,8 +132,8 @@ final class OtlpLogsConverter {
                 new Member(1, "resource", () -> in.message(attributes)),
                 new Member(2, "scopeLogs", () -> in.message(logRecords)));
         for (LogRecord record : records) {
-            if (!record.hasOwnValues() && record.body.held instanceof byte[] line) {
-                writeCarried(line, record.millis());
+            if (!record.hasOwnValues(members) && record.body.held instanceof byte[] line) {
+                writeCarried(line, record.millis(), resource);
             } else {
                 resource.forEach(record::addMissing);
                 writeFields(record);
@@ -204,8 +221,9 @@ final class OtlpLogsConverter {
     }
 
     /** To JSON, a carriage return is the same as a line feed. A blank body must still count as a bad record. */
-    private void writeCarried(byte[] body, long millis) throws IOException {
+    private void writeCarried(byte[] body, long millis, Map<String, Object> resource) throws IOException {
         String line = new String(body, ISO_8859_1).stripTrailing().replace('\n', '\r');
+        line = withColumnsOf(resource, line);
         boolean takesTime =
                 millis != 0 && names.contains(LenientValueParser.OTLP_TIME) && line.endsWith("}") && line.contains(":");
         if (takesTime) {
@@ -214,14 +232,44 @@ final class OtlpLogsConverter {
         lines.write((line.isEmpty() ? "{}" : line).getBytes(ISO_8859_1));
     }
 
+    /** Gives a JSON object those of its resource's attributes that are named after a column, and that it lacks. */
+    private String withColumnsOf(Map<String, Object> resource, String line) throws IOException {
+        var missing = new HashMap<>(resource);
+        missing.keySet().retainAll(columns);
+        if (missing.isEmpty() || !line.endsWith("}") || !line.contains(":")) {
+            return line;
+        }
+        try (JsonParser json = JSON.createParser(line)) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                return line;
+            }
+            while (json.nextValue() != JsonToken.END_OBJECT) {
+                missing.remove(json.currentName());
+                json.skipChildren();
+            }
+        } catch (IOException _) {
+            return line; // Whoever reads the line says what is wrong with it.
+        }
+        var added = new ByteArrayOutputStream();
+        writeObject(missing, added);
+        return missing.isEmpty()
+                ? line
+                : line.substring(0, line.length() - 1) + ","
+                        + added.toString(ISO_8859_1).substring(1);
+    }
+
     private void writeFields(LogRecord record) throws IOException {
         if (record.millis() != 0) {
             record.addMissing(LineLimits.TIME_FIELD, record.millis());
         }
-        try (JsonGenerator json = JSON.createGenerator(lines)) {
+        writeObject(record.fields, lines);
+    }
+
+    private void writeObject(Map<String, Object> fields, OutputStream out) throws IOException {
+        try (JsonGenerator json = JSON.createGenerator(out)) {
             json.writeStartObject();
             for (String name : names) {
-                if (record.fields.get(name) instanceof Object value) {
+                if (fields.get(name) instanceof Object value) {
                     json.writeFieldName(name);
                     writeValue(value, json);
                 }

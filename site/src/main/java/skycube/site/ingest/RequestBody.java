@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Schema;
+import skycube.formats.LineFormat;
 import skycube.site.SiteTime;
 
 /** One request's body. It is parsed as it arrives, and kept, so that it can be parsed again. One thread uses it. */
@@ -14,12 +15,25 @@ final class RequestBody {
     private final IngestService.Request request;
     private final RequestMemoryBudget.Share share;
     private final LineReaderPool readers;
+    private final ReorderingSenders reordering;
+
+    /** It reads no line itself, so that each parse begins with the same headers. */
+    private final @Nullable LineFormat mapping;
+
     private @Nullable BodyCopyingStream copy;
     private Format format;
     private long hash;
     private long length;
 
-    RequestBody(IngestService.Request request, RequestMemoryBudget.Share share, LineReaderPool readers) {
+    RequestBody(
+            IngestService.Request request,
+            RequestMemoryBudget.Share share,
+            LineReaderPool readers,
+            ReorderingSenders reordering) {
+        this.reordering = reordering;
+        mapping = request.syntax().mapping() instanceof LineFormat named
+                ? reordering.readerFor(request.source(), named)
+                : null;
         this.request = request;
         this.share = share;
         this.readers = readers;
@@ -86,9 +100,12 @@ final class RequestBody {
             hash = binary.hash();
             return new ParsedBody(binary.batch(), List.of(), 0, List.of());
         }
-        LineSyntax syntax = request.syntax();
-        ParsedBody parsed =
-                readers.read(format.toLines(body, () -> syntax.members(schema), share), syntax, schema, now);
+        LineFormat reader = mapping == null ? null : mapping.after(mapping.headers());
+        var syntax = new LineSyntax(request.syntax().isLoose(), reader);
+        ParsedBody parsed = readers.read(format.toLines(body, syntax, schema, share), syntax, schema, now);
+        if (mapping != null && reader != null && !reader.headers().equals(mapping.headers())) {
+            reordering.learnFrom(request.source(), reader);
+        }
         if (syntax.mapping() != null || format.maxBytes() > DecodedBody.MAX_BYTES) {
             // Its records can be larger than a body of strict lines, which is what the log has room for.
             DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, parsed.batch().memoryBytes());

@@ -19,6 +19,7 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteTime;
+import skycube.testing.KnownBug;
 
 /** What log agents send gives the same records as the clean form. */
 class LineSyntaxTest {
@@ -154,6 +155,59 @@ class LineSyntaxTest {
                 .hasMessageContaining("16 MiB");
     }
 
+    @Test
+    void aLineThatOtlpCarriesTakesTheColumnsThatItLacksFromItsResource() throws Exception {
+        String body = otlp(1, carried(CLEAN.replace(",\"country\":\"no\"", ",\"more\":{\"country\":[1]}")))
+                .replace("{\"scopeLogs", """
+                        {"resource":{"attributes":[{"key":"country","value":{"stringValue":"no"}},
+                          {"key":"domain","value":{"stringValue":"other"}}]},"scopeLogs""");
+
+        assertSameRecords(take(Format.OTLP_JSON, LineSyntax.LOOSE, body), CLEAN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"access, 1", "error, 0"})
+    void aServersMessageIsPassedOverAlsoIfACollectorHasParsedIt(String logger, int records) throws Exception {
+        String body = """
+                {"kvlistValue":{"values":[{"key":"logger","value":{"stringValue":"http.log.%s.log0"}},
+                  {"key":"status","value":{"intValue":502}},{"key":"request.uri","value":{"stringValue":"/x"}},
+                  {"key":"request.host","value":{"stringValue":"a.b"}}]}}""".formatted(logger);
+
+        Submission taken = take(Format.OTLP_JSON, LineSyntax.of("caddy", "", SCHEMA), otlp(1, body));
+
+        assertThat(taken.batch().size()).isEqualTo(records);
+        assertThat(taken.rejected()).isEmpty();
+    }
+
+    @Test
+    void aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNames() throws Exception {
+        assertNotMisread(true);
+    }
+
+    @Test
+    @KnownBug(value = "only the node that took a header knows of it", failsWith = "misread")
+    void norAtAnotherNode() throws Exception {
+        assertNotMisread(false);
+    }
+
+    private static void assertNotMisread(boolean isAtSameNode) throws BodyException {
+        String header =
+                "#Fields: date time a cs-bytes sc-bytes x-host-header cs-uri-stem b sc-status" + " c".repeat(24);
+        String line = "2027-01-04\t17:00:05\t-\t70\t512\ta.b\t/x\t-\t200" + "\t-".repeat(24);
+        var submitted = new ArrayList<Submission>();
+        IngestService first = nodeThatAddsTo(submitted);
+
+        post(first, Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), header + "\n" + line);
+        post(
+                isAtSameNode ? first : nodeThatAddsTo(submitted),
+                Format.NDJSON,
+                LineSyntax.of("cloudfront", "", SCHEMA),
+                line);
+
+        assertThat(submitted.getFirst().batch().size()).isOne();
+        assertThat(submitted.getLast().batch().size()).as("misread").isZero();
+    }
+
     private static String carried(String line) {
         return "{\"stringValue\":\"" + line.replace("\\", "\\\\").replace("\"", "\\\"") + "\"}";
     }
@@ -177,7 +231,12 @@ class LineSyntaxTest {
 
     private static Submission take(Format format, LineSyntax syntax, String body) throws BodyException {
         var submitted = new ArrayList<Submission>();
-        var ingest = new IngestService(
+        post(nodeThatAddsTo(submitted), format, syntax, body);
+        return submitted.getFirst();
+    }
+
+    private static IngestService nodeThatAddsTo(List<Submission> submitted) {
+        return new IngestService(
                 SCHEMA,
                 () -> SiteTime.exactly(NOW),
                 submission -> {
@@ -185,9 +244,11 @@ class LineSyntaxTest {
                     return completedFuture(new SiteLog.Receipt(1, 1, 0, 0, List.of(), 0));
                 },
                 0);
+    }
+
+    private static void post(IngestService ingest, Format format, LineSyntax syntax, String body) throws BodyException {
         var bytes = new ByteArrayInputStream(body.getBytes(UTF_8));
         ingest.take(new IngestService.Request(
                 bytes, format, syntax, BodyCompression.IDENTITY, new IngestService.Sequence("edge", 1), "", null));
-        return submitted.getFirst();
     }
 }
