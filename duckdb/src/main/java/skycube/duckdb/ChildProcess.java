@@ -1,11 +1,8 @@
 package skycube.duckdb;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,9 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBDriver;
 
 /** The parent's end of one child. One thread at a time talks to it, and any thread may kill it. */
 final class ChildProcess {
@@ -37,13 +32,14 @@ final class ChildProcess {
     }
 
     /** Returns once the child is confined and ready. */
-    static ChildProcess start(DuckDbPool.Limits limits) throws IOException {
+    static ChildProcess start(DuckDbPool.Limits limits, ChildClassPath code) throws IOException {
         Path folder = Files.createTempDirectory("skycube-duckdb");
-        var builder = new ProcessBuilder(command(limits, folder)).redirectError(ProcessBuilder.Redirect.INHERIT);
-        builder.environment().clear();
-        builder.environment().put("MALLOC_ARENA_MAX", "2");
         var ready = new CompletableFuture<Void>().orTimeout(START_SECONDS, TimeUnit.SECONDS);
         try {
+            var builder = new ProcessBuilder(command(limits, folder, code.prepareIn(folder)))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT);
+            builder.environment().clear();
+            builder.environment().put("MALLOC_ARENA_MAX", "2");
             var child = new ChildProcess(builder.start());
             var _ = ready.exceptionally(_ -> {
                 child.kill();
@@ -84,7 +80,7 @@ final class ChildProcess {
         }
     }
 
-    private static List<String> command(DuckDbPool.Limits limits, Path temporaryFolder) {
+    private static List<String> command(DuckDbPool.Limits limits, Path temporaryFolder, String classPath) {
         return List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + (DuckDbPool.Limits.CHILD_HEAP_BYTES >> 20) + "m",
@@ -100,25 +96,11 @@ final class ChildProcess {
                 "-Duser.timezone=UTC",
                 "-Djava.io.tmpdir=" + temporaryFolder,
                 "-cp",
-                Stream.of(ChildMain.class, DuckDBDriver.class, JsonFactory.class)
-                        .map(ChildProcess::locationOf)
-                        .collect(Collectors.joining(File.pathSeparator)),
+                classPath,
                 ChildMain.class.getName(),
                 Long.toString(ProcessHandle.current().pid()),
                 Long.toString(limits.queryBytes()),
                 Long.toString(limits.processBytes()),
                 Long.toString(limits.resultBytes()));
-    }
-
-    private static String locationOf(Class<?> type) {
-        try {
-            return Path.of(type.getProtectionDomain()
-                            .getCodeSource()
-                            .getLocation()
-                            .toURI())
-                    .toString();
-        } catch (URISyntaxException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

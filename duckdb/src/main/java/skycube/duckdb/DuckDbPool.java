@@ -2,6 +2,7 @@ package skycube.duckdb;
 
 import static skycube.duckdb.DuckDbException.Kind.UNAVAILABLE;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
@@ -13,10 +14,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 
 /** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
 public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
+    private static final ChildClassPath CHILD_CODE =
+            new ChildClassPath(ChildMain.class, DuckDBDriver.class, JsonFactory.class);
+
     /**
      * @param children how many sessions may be open at once
      * @param queryBytes the memory that DuckDB allows itself
@@ -208,7 +213,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     private void runChild() {
         ChildProcess child;
         try {
-            child = ChildProcess.start(limits);
+            child = ChildProcess.start(limits, CHILD_CODE);
             giveBack(child);
         } catch (IOException e) {
             failedStart.set(e);
