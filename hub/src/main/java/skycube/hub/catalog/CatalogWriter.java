@@ -33,7 +33,7 @@ public final class CatalogWriter {
 
     private static final long CLEAR_MILLIS = 60_000;
 
-    /** The newest deletions keep their tombstones, by which a repeated DELETE is told from a new one. */
+    /** The newest deletions keep their tombstones, by which a repeated DELETE gets the same reply. {@link DeletedNames} has the others. */
     private static final int TOMBSTONES_KEPT = 1_000;
 
     private final String self;
@@ -132,11 +132,7 @@ public final class CatalogWriter {
                 .lookBacksBefore(links.sites().time().sealed() - LOOK_BACK_LIFE_MILLIS)
                 .map(DeletedIds::of)
                 .toList());
-        learn(catalogStore.names().dispensableTombstones().stream()
-                .skip(TOMBSTONES_KEPT)
-                .filter(links.catalogs()::isStoredElsewhere)
-                .map(DeletedIds::of)
-                .toList());
+        removeOldTombstones();
         boolean isInTouch = links.peer().name().isEmpty() || links.hasPeersCatalog();
         learn(
                 lookups
@@ -147,6 +143,32 @@ public final class CatalogWriter {
                         .stream()
                         .map(DeletedIds::of)
                         .toList());
+    }
+
+    /** A tombstone goes only once a second machine has both it and the digest of its name, so that a lost disk forgets neither. */
+    private void removeOldTombstones() {
+        List<QueryDefinition> newestFirst = catalogStore.names().dispensableTombstones();
+        List<QueryDefinition> old = newestFirst.stream()
+                .skip(TOMBSTONES_KEPT)
+                .filter(links.catalogs()::isStoredElsewhere)
+                .toList();
+        DeletedNames remembered = catalogStore.deletedNames();
+        if (links.sites().fleet().format() >= DeletedNames.FIRST_FORMAT
+                && !old.stream().map(QueryDefinition::name).allMatch(remembered::mayContain)) {
+            // The newer names go in too, so one entry serves for the next thousand deletions.
+            List<String> names =
+                    newestFirst.reversed().stream().map(QueryDefinition::name).toList();
+            List<QueryDefinition> entries = remembered.entriesFor(names, nextId, time());
+            nextId += entries.size();
+            learn(entries);
+        }
+        if (!old.isEmpty()) {
+            BooleanSupplier areNamesKept =
+                    () -> remembered.entries().stream().allMatch(links.catalogs()::isStoredElsewhere);
+            var _ = waits.await(areNamesKept, CONFIRM_MILLIS, polledAt.get())
+                    .thenAccept(areKept ->
+                            learn(areKept ? old.stream().map(DeletedIds::of).toList() : List.of()));
+        }
     }
 
     public LookupIndex lookups() {

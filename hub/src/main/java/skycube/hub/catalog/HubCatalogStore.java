@@ -33,6 +33,7 @@ public final class HubCatalogStore {
     private final CatalogSigner signer;
     private final WorkerPool workerPool;
     private final CatalogQuota quota = new CatalogQuota();
+    private final DeletedNames deletedNames = new DeletedNames();
     private Catalog catalog;
     private Catalog synced = Catalog.EMPTY;
     /** Replaced whole, so that any thread may read it. */
@@ -76,6 +77,10 @@ public final class HubCatalogStore {
 
     public SortedMap<String, QueryDefinition> byName() {
         return names.live();
+    }
+
+    DeletedNames deletedNames() {
+        return deletedNames;
     }
 
     NameIndex names() {
@@ -125,6 +130,7 @@ public final class HubCatalogStore {
         }
         for (SignedEntry news : added) {
             quota.add(news.entry());
+            deletedNames.onAdded(news.entry());
             next = news.entry() instanceof QueryDefinition one ? next.after(one, true) : next;
         }
         names = next;

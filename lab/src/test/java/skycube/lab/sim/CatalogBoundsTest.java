@@ -35,6 +35,9 @@ class CatalogBoundsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
     private static final String LONG = COUNT + " WHERE path = '" + "x".repeat(60_000) + "'";
 
+    /** The hubs clear old tombstones away in the same moment, so each adds an entry that remembers their names. */
+    private static final int NAME_DIGESTS = 2;
+
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
@@ -86,9 +89,9 @@ class CatalogBoundsTest {
         delete(EAST, "old");
         churn("q", 1_500);
         assertThat(site(0).catalog().all())
-                .hasSize(1_000)
+                .hasSize(1_000 + NAME_DIGESTS)
                 .noneMatch(one -> one.name().equals("old"));
-        assertThat(site(0).catalog().entries()).hasSize(1_000 + 2);
+        assertThat(site(0).catalog().entries()).hasSize(1_000 + 2 + NAME_DIGESTS);
 
         hubs.machine(EAST).kill();
         hubs.machine(WEST).kill();
@@ -113,7 +116,7 @@ class CatalogBoundsTest {
         churn("q", 1_200);
 
         assertThat(names(WEST)).isEqualTo(displaced).singleElement().asString().startsWith("q~");
-        assertThat(site(0).catalog().all()).hasSize(1_000 + 2);
+        assertThat(site(0).catalog().all()).hasSize(1_000 + 2 + NAME_DIGESTS);
     }
 
     @Test

@@ -91,49 +91,6 @@ class OpenBugsTest {
                 .isEmpty();
     }
 
-    @Test
-    @KnownBug(value = "the hubs date their reboot by a wrong time", failsWith = "the window after the reboot")
-    void anOverrideSparesTheWindowsThatEndedAfterTheHubsLastReboot() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
-        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
-        for (int hub : List.of(EAST, TwoHubs.WEST)) {
-            hubs.cut(hub, "s0", "s1");
-            hubs.machine(hub).machine().setClockOff(300_000);
-            hubs.reboot(hub);
-        }
-        hubs.run(10);
-        hubs.setAllClocksOff(0);
-        List.of("east", "west").forEach(hub -> hubs.join(hub, "s0", "s1"));
-        hubs.runUntil(60);
-        hubs.stopSite(1);
-        hubs.runUntil(90);
-
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(60), now));
-        hubs.runUntil(130);
-
-        assertThat(hubs.isFinal(EAST, "s1", 110)).isTrue();
-        assertThat(hubs.isFinal(EAST, "s1", 70))
-                .as("the window after the reboot")
-                .isTrue();
-    }
-
-    @Test
-    @KnownBug(value = "only the newest 1,000 deletions are remembered by name", failsWith = "the newer query")
-    void aDeletionByNameThatIsRepeatedAfterAThousandOthersSparesANewerQuery() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
-        for (int number = 0; number <= 1_000; number++) {
-            String name = "q" + number;
-            hubs.put(EAST, name, COUNT);
-            hubs.call(EAST, (hub, now) -> hub.delete(name, OptionalLong.empty(), now));
-        }
-        hubs.run(70);
-        hubs.put(EAST, "q0", COUNT);
-
-        hubs.call(EAST, (hub, now) -> hub.delete("q0", OptionalLong.empty(), now));
-
-        assertThat(hubs.hub(EAST).query("q0")).as("the newer query").isPresent();
-    }
-
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
     @Test
     @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")

@@ -27,6 +27,27 @@ class QueryNamesTest {
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
+    void aDeletionByNameThatIsRepeatedAfterAThousandOthersSparesANewerQuery() {
+        for (int number = 0; number <= 1_000; number++) {
+            hubs.put(EAST, "q" + number, FIRST);
+            assertThat(delete(EAST, "q" + number)).isEqualTo(DELETED);
+        }
+        hubs.run(70);
+        assertThat(hubs.world().sites().getFirst().catalog().all())
+                .noneMatch(entry -> entry.name().equals("q0"));
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(20);
+        hubs.put(EAST, "q0", SECOND);
+        hubs.put(EAST, "never-deleted", SECOND);
+
+        assertThat(delete(EAST, "q0")).isEqualTo(AMBIGUOUS);
+        assertThat(delete(WEST, "q0")).isEqualTo(AMBIGUOUS);
+        assertThat(delete(WEST, "never-deleted")).isEqualTo(DELETED);
+        assertThat(hubs.hub(EAST).query("q0")).isPresent();
+    }
+
+    @Test
     void theYoungerQueryDoesNotInheritTheNameOfTheOlder() {
         clash();
         hubs.reconnect(EAST);
