@@ -23,6 +23,9 @@ import skycube.hub.ledger.SourceFrames;
  * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
  */
 record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites) {
+    /** It has a later history than any log of the site, and none of its records. */
+    private static final Knowledge WRITTEN_OFF = new Knowledge(Long.MAX_VALUE, 0, -1, List.of(), 0);
+
     /**
      * @param lossAt names the history of the site's log: when its newest loss of data was agreed, or 0
      * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
@@ -86,6 +89,19 @@ record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites) 
         } catch (CorruptException | IllegalArgumentException e) {
             throw new IllegalArgumentException("that is not the revision of an answer", e);
         }
+    }
+
+    /**
+     * The text for an answer that names those sites as written off. Each appears with a history that no log has. So no open answer
+     * {@linkplain #covers covers} that revision unless it has the site as written off too, while any final answer does.
+     */
+    String text(List<String> writtenOff) {
+        if (writtenOff.isEmpty()) {
+            return text();
+        }
+        var all = new TreeMap<>(sites);
+        writtenOff.forEach(site -> all.put(site, WRITTEN_OFF));
+        return new AnswerProvenance(start, isFinal, all).text();
     }
 
     String text() {

@@ -222,6 +222,7 @@ final class LiveQueryState {
         holdFinal(window);
         finals.putGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
         givenUp.put(window, true);
+        answerCache.remove(window.start());
     }
 
     void undoGivingUp(Span window) {

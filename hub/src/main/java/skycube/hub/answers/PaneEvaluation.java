@@ -48,7 +48,7 @@ final class PaneEvaluation {
         Result result = plan.evaluate(groups);
         var answer = new Answer(
                 window,
-                revision.text(),
+                revision.text(roll.writtenOff()),
                 false,
                 result.exact(),
                 coverage.ofAnswer(result.exact()),
