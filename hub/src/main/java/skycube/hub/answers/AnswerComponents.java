@@ -167,8 +167,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     }
 
     /** This hub's disk lacks what the cluster has done, so it may lack final answers too. */
-    public void onDiskFoundOld(Now now) {
-        links.membership().diskLosses().onDiskFoundOld(links.sites().latestTime(now));
+    public void onDiskFoundOld() {
         claims.onFinalsLost();
         copies.recovery().onDiskFoundOld();
     }

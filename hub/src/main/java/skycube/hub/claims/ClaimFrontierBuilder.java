@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.vote.FinalsFrontier;
@@ -27,14 +28,19 @@ final class ClaimFrontierBuilder {
         sites.forEach(site -> bySite.merge(site, windowEnd, Math::max));
     }
 
-    /** It names some of the sites that later windows still wait for: first by {@link #rankOf}, and then those that are furthest behind. */
-    FinalsFrontier frontierUnder(Fleet fleet, Predicate<String> isInReach) {
+    /**
+     * It names some of the sites that later windows still wait for: first by {@link #rankOf}, then those whose seals are behind, and then
+     * those whose finals are. A site that has just been lost seems in reach for some seconds, but its seal falls behind at once.
+     */
+    FinalsFrontier frontierUnder(Fleet fleet, Predicate<String> isInReach, ToLongFunction<String> sealedBefore) {
         var behind = new TreeMap<String, Long>();
         fleet.sites().stream()
                 .filter(site -> site.since() < end && endOf(site) < site.until())
                 .filter(site ->
                         site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
-                .sorted(comparing((FleetSite site) -> rankOf(site, isInReach)).thenComparingLong(this::endOf))
+                .sorted(comparing((FleetSite site) -> rankOf(site, isInReach))
+                        .thenComparingLong(site -> Math.min(end, sealedBefore.applyAsLong(site.name())))
+                        .thenComparingLong(this::endOf))
                 .limit(NAMED_SITES)
                 .forEach(site -> behind.put(site.name(), endOf(site)));
         return new FinalsFrontier(end, behind);

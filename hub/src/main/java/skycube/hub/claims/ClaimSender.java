@@ -165,7 +165,9 @@ public final class ClaimSender {
     private void claimWanted(Now now) {
         hasNews = false;
         newest = new Claim(
-                ++lastId, newest.frontier.with(wanted.frontierUnder(fleet, site -> links.isInReach(site, now))));
+                ++lastId,
+                newest.frontier.with(
+                        wanted.frontierUnder(fleet, site -> links.isInReach(site, now), links::sealedBefore)));
         sent.add(newest.frontier);
         recent.put(newest.id, newest);
         if (recent.size() > REMEMBERED) {

@@ -104,8 +104,8 @@ public final class FleetVoting {
         boolean isExpected = !present.isDraft()
                 && (fleet.hasTermsOf(present) || open.versions().stream().anyMatch(fleet::hasTermsOf));
         if (!isExpected) {
+            onDiskFoundOld(now);
             check.onDiskInDoubt();
-            answers.onDiskFoundOld(now);
             if (fleet.voting().isEmpty()) {
                 earlier.onDiskFoundOld(links.sites().latestTime(now));
             }
@@ -173,8 +173,16 @@ public final class FleetVoting {
     private void recall(Fleet next, Now now) {
         boolean isTooLate = check.knowsRegions() || shownRegions.reach(next.deadlineAfter(active.get()));
         if (!isTooLate && consent.recall(next)) {
-            answers.onDiskFoundOld(now);
+            onDiskFoundOld(now);
         }
+    }
+
+    /** A hub that has been in doubt ever since it last lost its disk has claimed nothing since, so the time of that loss stands. */
+    private void onDiskFoundOld(Now now) {
+        if (!check.isSecondHand()) {
+            links.membership().diskLosses().onDiskFoundOld(links.sites().latestTime(now));
+        }
+        answers.onDiskFoundOld();
     }
 
     private void adopt(Fleet next, Now now) {

@@ -138,6 +138,12 @@ public final class ClusterTime {
         return !opinions(now).isEmpty() || peerAgreesWith(now(now), now);
     }
 
+    /** Whether {@link #now} rests on the sites: on two of them, on the only one, or on one that agrees with this machine's clock. */
+    boolean isBySites(Now now) {
+        List<SiteClockEstimate> opinions = opinions(now);
+        return !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
+    }
+
     /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
     public void noteSeals(Now now) {
         long[] seals = receivers.stream()
@@ -157,8 +163,7 @@ public final class ClusterTime {
         if (otherHub != toldOn || now.since(toldAt) >= TELL_MILLIS) {
             toldOn = otherHub;
             toldAt = now.elapsed();
-            List<SiteClockEstimate> opinions = opinions(now);
-            boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
+            boolean isBySites = isBySites(now);
             otherHub.send(new PeerMessage.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
         }
     }

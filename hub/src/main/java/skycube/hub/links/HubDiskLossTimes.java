@@ -31,6 +31,8 @@ public final class HubDiskLossTimes {
     /** When this process started, for as long as {@link #own} names that moment and may rest on a wrong clock. */
     private @Nullable Now start;
 
+    private boolean isVouchedFor;
+
     HubDiskLossTimes(Store store, PeerHub peer, Now start) {
         this.store = store;
         announcement = new PeerAnnouncement<>(peer);
@@ -73,12 +75,14 @@ public final class HubDiskLossTimes {
     }
 
     void poll(ClusterTime time, Now now) {
-        if (start != null) {
+        // Two clocks that agree can both be wrong, but only the sites may overrule them.
+        if (start != null && (!isVouchedFor || time.isBySites(now))) {
             long startedAt = time.now(now) - now.since(start.elapsed());
             if (Math.abs(startedAt - own) > TOLERANCE_MILLIS) {
                 save(startedAt, otherHubs);
             }
-            start = time.isVouchedFor(now) ? null : start;
+            isVouchedFor = time.isVouchedFor(now);
+            start = time.isBySites(now) ? null : start;
         }
         announcement.keepTold(new DiskLostAt(own), now);
     }

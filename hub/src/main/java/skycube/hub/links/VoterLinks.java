@@ -42,6 +42,13 @@ public final class VoterLinks {
                                 .isPresent());
     }
 
+    /** The time before which the site is known to have sealed everything. */
+    public long sealedBefore(String site) {
+        return sites.find(site)
+                .map(receiver -> receiver.progress().sealedBefore())
+                .orElse(Long.MIN_VALUE);
+    }
+
     public List<String> outOfReach(List<String> names, Now now) {
         return names.stream().filter(site -> !isInReach(site, now)).toList();
     }

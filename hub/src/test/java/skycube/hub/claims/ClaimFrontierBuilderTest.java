@@ -39,7 +39,8 @@ class ClaimFrontierBuilderTest {
         return wanted.frontierUnder(
                 Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), all), 1)
                         .founded(0),
-                _ -> true);
+                _ -> true,
+                _ -> 65_000);
     }
 
     private static List<String> namesOf(int sites) {

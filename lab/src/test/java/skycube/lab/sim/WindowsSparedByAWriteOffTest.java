@@ -1,0 +1,86 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.TestHooks;
+
+/** Windows that can have had no final with a lost site become final without it, although hubs have lost their disks. */
+@Execution(CONCURRENT)
+class WindowsSparedByAWriteOffTest {
+    @Test
+    void anOverrideSparesTheWindowsThatEndedAfterTheHubsLastReboot() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.cut(hub, "s0", "s1");
+            hubs.machine(hub).machine().setClockOff(300_000);
+            hubs.reboot(hub);
+        }
+        hubs.run(10);
+        hubs.setAllClocksOff(0);
+        List.of("east", "west").forEach(hub -> hubs.join(hub, "s0", "s1"));
+        hubs.runUntil(60);
+        hubs.stopSite(1);
+        hubs.runUntil(90);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(60), now));
+        hubs.runUntil(130);
+
+        assertThat(hubs.isFinal(EAST, "s1", 110)).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 70))
+                .as("the window after the reboot")
+                .isTrue();
+    }
+
+    @Test
+    void aChangeThatAHubForgotWithItsDiskIsNoSecondLossOfThatDisk() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 4);
+        hubs.put(EAST, "all", COUNT);
+        hubs.separate("s0", "east", "west");
+        hubs.keepFinalsFor(Duration.ofDays(90));
+        List.of("east", "west").forEach(hub -> hubs.separate(hub, "s1", "s2", "s3"));
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.join("s0", "east", "west");
+        hubs.runUntil(70);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.runUntil(110);
+        hubs.join("s1", "east", "west");
+        hubs.run(20);
+
+        List.of("s2", "s3").forEach(site -> hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(80), now)));
+        hubs.run(40);
+
+        assertThat(hubs.isFinal(EAST, "all", 90)).isTrue();
+    }
+
+    @Test
+    void aClaimNamesTheSiteThatHasJustStoppedAlthoughItStillSeemsInReach() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 7);
+        hubs.put(EAST, "all", COUNT);
+        hubs.put(EAST, "s0", COUNT + " WHERE site = 's0'");
+        hubs.runUntil(41);
+        hubs.separate("s6", "east", "west");
+        hubs.runUntil(70);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s6", at(35), now));
+        hubs.run(10);
+        hubs.keepFinalsFor(Duration.ofDays(90));
+
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(40);
+
+        assertThat(hubs.isFinal(EAST, "all", 35)).isTrue();
+    }
+}
