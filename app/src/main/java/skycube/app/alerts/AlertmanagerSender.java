@@ -9,10 +9,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -24,6 +30,7 @@ import skycube.app.http.Json;
 import skycube.app.topology.AlertmanagerUrl;
 import skycube.cube.Now;
 import skycube.hub.alerts.AlertOutbox;
+import skycube.hub.alerts.AlertmanagerListing;
 import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.LabelSanitizer;
 import skycube.hub.alerts.SiteAlerts;
@@ -35,6 +42,13 @@ final class AlertmanagerSender implements Runnable {
     private static final long IDLE_MILLIS = 100;
     private static final long RETRY_MILLIS = 1_000;
     private static final long LIST_EVERY_MILLIS = 5_000;
+
+    /** A rule's many batches share one list for this long. */
+    private static final long LIST_LIFE_MILLIS = 500;
+
+    /** A new page may be waiting behind a list. */
+    private static final long LIST_TIMEOUT_MILLIS = 2_000;
+
     private static final int MAX_REPLY_BYTES = 8 << 20;
     private static final int REPLY_SHOWN = 200;
 
@@ -49,6 +63,7 @@ final class AlertmanagerSender implements Runnable {
     private final LongAdder failures = new LongAdder();
     private volatile Optional<String> failure = Optional.empty();
     private long listedAt = Now.LONG_AGO;
+    private Set<String> listedNames = Set.of();
 
     /** @param hub the address of this hub's HTTP port, for the links to its console */
     AlertmanagerSender(AlertOutbox outbox, int receiver, AlertmanagerUrl url, URI hub, long timeoutMillis) {
@@ -71,7 +86,7 @@ final class AlertmanagerSender implements Runnable {
     public void run() {
         try {
             while (true) {
-                List<AlertmanagerNotice> batch = outbox.next(receiver, SystemClock.now());
+                List<AlertmanagerNotice> batch = nextBatch();
                 if (batch.isEmpty()) {
                     listPagesInDoubt();
                     Thread.sleep(IDLE_MILLIS);
@@ -109,42 +124,92 @@ final class AlertmanagerSender implements Runnable {
         }
     }
 
-    /** Tells the outbox when the pages that it is about to end were last renewed. If that fails, they end when their wait is over. */
+    private List<AlertmanagerNotice> nextBatch() throws InterruptedException {
+        Now now = SystemClock.now();
+        List<AlertmanagerNotice> batch = outbox.next(receiver, now);
+        Set<String> names = outbox.namesToCheck(receiver, now);
+        if (names.isEmpty()) {
+            return batch;
+        }
+        if (now.since(listedAt) >= LIST_LIFE_MILLIS || !listedNames.containsAll(names)) {
+            list(names);
+        }
+        return outbox.withoutOutdated(receiver, SystemClock.now());
+    }
+
     private void listPagesInDoubt() throws InterruptedException {
         Now now = SystemClock.now();
-        List<String> names = now.since(listedAt) < LIST_EVERY_MILLIS ? List.of() : outbox.namesInDoubt(now);
+        if (now.since(listedAt) >= LIST_EVERY_MILLIS) {
+            list(outbox.namesInDoubt(now));
+        }
+    }
+
+    /** Tells the outbox which pages of those names the Alertmanager holds. If that fails, the hub goes by its own answers. */
+    private void list(Set<String> names) throws InterruptedException {
         if (names.isEmpty()) {
             return;
         }
+        listedNames = Set.of();
         try {
-            HttpResponse<String> reply = send(HttpRequest.newBuilder(ListedAlert.address(url, names)));
-            for (ListedAlert listed : ListedAlert.parse(reply.body())) {
-                outbox.onListed(listed.labels(), listed.endsAt(), SystemClock.now());
-            }
+            var lapseTimes = new HashMap<SortedMap<String, String>, Long>();
+            ListedAlert.parse(get(ListedAlert.address(url, names)).body())
+                    .forEach(alert -> lapseTimes.put(alert.labels(), alert.endsAt()));
+            // The uptime is read last, so that it reveals any restart before the list was made.
+            outbox.onListed(receiver, new AlertmanagerListing(names, lapseTimes, uptimeMillis()), SystemClock.now());
+            listedNames = names;
         } catch (IOException e) {
             LOG.debug("The Alertmanager at {} does not list its alerts", url, e);
         }
         listedAt = SystemClock.now().elapsed();
     }
 
-    private HttpResponse<String> post(List<AlertmanagerNotice> batch) throws IOException, InterruptedException {
-        return send(HttpRequest.newBuilder(url.alerts())
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(json(batch)))));
+    /** Both times are by the Alertmanager's own clock. Its {@code uptime} is when it started. */
+    private long uptimeMillis() throws InterruptedException {
+        try {
+            HttpResponse<String> reply = get(url.status());
+            return Duration.between(
+                            Instant.parse(Json.MAPPER
+                                    .readTree(reply.body())
+                                    .path("uptime")
+                                    .asText()),
+                            DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+                                    reply.headers().firstValue("Date").orElse(""), Instant::from))
+                    .toMillis();
+        } catch (IOException | DateTimeParseException | ArithmeticException e) {
+            LOG.debug("The Alertmanager at {} does not say since when it runs", url, e);
+            return 0;
+        }
     }
 
-    private HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    private HttpResponse<String> get(URI address) throws IOException, InterruptedException {
+        HttpResponse<String> reply = send(HttpRequest.newBuilder(address), LIST_TIMEOUT_MILLIS);
+        if (reply.statusCode() != 200) {
+            throw new IOException("it replied " + reply.statusCode());
+        }
+        return reply;
+    }
+
+    private HttpResponse<String> post(List<AlertmanagerNotice> batch) throws IOException, InterruptedException {
+        return send(
+                HttpRequest.newBuilder(url.alerts())
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(json(batch)))),
+                timeoutMillis);
+    }
+
+    private HttpResponse<String> send(HttpRequest.Builder request, long limitMillis)
+            throws IOException, InterruptedException {
         url.credentials()
                 .ifPresent(userAndPassword -> request.header(
                         "Authorization",
                         "Basic " + Base64.getEncoder().encodeToString(userAndPassword.getBytes(UTF_8))));
         var reply = client.sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofString(), MAX_REPLY_BYTES));
         try {
-            return reply.get(timeoutMillis, TimeUnit.MILLISECONDS);
+            return reply.get(limitMillis, TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             throw new IOException("it cannot be reached: " + e.getCause(), e);
         } catch (TimeoutException e) {
-            throw new IOException("it did not reply within " + timeoutMillis + " ms", e);
+            throw new IOException("it did not reply within " + limitMillis + " ms", e);
         } finally {
             reply.cancel(true);
         }

@@ -9,6 +9,7 @@ import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,7 +20,7 @@ import skycube.hub.alerts.LabelSanitizer;
 /** A firing alert, as {@code GET /api/v2/alerts} of an Alertmanager lists it. */
 public record ListedAlert(SortedMap<String, String> labels, long endsAt) {
     /** Where the alerts of those names are listed. The names of queries need no escaping, in a string or in a pattern. */
-    public static URI address(AlertmanagerUrl url, List<String> names) {
+    public static URI address(AlertmanagerUrl url, Collection<String> names) {
         String matcher = LabelSanitizer.ALERT_NAME + "=~\"" + String.join("|", names) + "\"";
         return URI.create(url.alerts() + "?filter=" + URLEncoder.encode(matcher, UTF_8));
     }

@@ -42,6 +42,10 @@ public record AlertmanagerUrl(URI base, Optional<String> credentials) {
         return URI.create(base + API);
     }
 
+    public URI status() {
+        return URI.create(base + "/api/v2/status");
+    }
+
     /** It leaves out the credentials, so it is safe in logs and metrics. */
     @Override
     public String toString() {

@@ -7,9 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -22,7 +25,8 @@ import skycube.cube.Now;
  * <p>An Alertmanager believes whichever hub spoke last. So a hub that may be behind, after a start or an absence, keeps its
  * renewals and ends to itself until it has seen current answers. New alerts never wait. Likewise, while a hub is cut off from
  * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs, and ends a page
- * only once that hub has stopped renewing it.
+ * only once that hub has stopped renewing it. Before it renews or ends a page on which the other hub may be ahead, the sender
+ * reads what the Alertmanager holds.
  */
 public final class AlertOutbox {
     /** An Alertmanager ends an alert by itself only after hearing nothing of it for this long. */
@@ -86,17 +90,21 @@ public final class AlertOutbox {
 
     /** Those are all the owner's firing alerts now. Its others are resolved. */
     public synchronized void setFiring(String owner, List<Alert> firing, Now now) {
-        setAlerts(owner, firing, 0, now);
+        setAlerts(owner, firing, 0, 0, now);
     }
 
-    /** Those are all a rule's alerts now, in any state, and its windows are that long. */
-    synchronized void setAlerts(String owner, List<Alert> alerts, long windowMillis, Now now) {
+    /** Those are all a rule's alerts now, in any state, and its windows have that length and that slide. */
+    synchronized void setAlerts(String owner, List<Alert> alerts, long windowMillis, long slideMillis, Now now) {
         var kept = new HashSet<FiredAlert>();
         unfired.remove(owner);
         for (Alert alert : alerts) {
             if (alert.state() == Alert.State.FIRING) {
                 boolean isLate = alert.trueUntil() < now.elapsed() + timeOffset;
-                kept.add(fire(owner, alert, now.elapsed() + (isLate ? Math.min(windowMillis, LATE_PAGE_MILLIS) : 0)));
+                FiredAlert firedAlert =
+                        fire(owner, alert, now.elapsed() + (isLate ? Math.min(windowMillis, LATE_PAGE_MILLIS) : 0));
+                firedAlert.resolvableAt = alert.trueUntil() + slideMillis;
+                receivers.forEach(receiver -> receiver.onStillTrue(firedAlert, firedAlert.resolvableAt - timeOffset));
+                kept.add(firedAlert);
             } else {
                 unfired.computeIfAbsent(owner, _ -> new HashSet<>()).add(alert.labels());
             }
@@ -140,22 +148,44 @@ public final class AlertOutbox {
                 .toList();
     }
 
-    /** The names of the alerts that are resolved here, and that the other hub may still be renewing. */
-    public synchronized List<String> namesInDoubt(Now now) {
-        return !mayLackSites(now)
-                ? List.of()
-                : resolutions.keySet().stream()
-                        .map(firedAlert -> firedAlert.alert.labels().getOrDefault(LabelSanitizer.ALERT_NAME, ""))
-                        .distinct()
-                        .toList();
+    /** The names of those alerts in the last {@link #next} on which the other hub may be ahead. Have them listed, and send {@link #withoutOutdated} instead. */
+    public synchronized Set<String> namesToCheck(int receiver, Now now) {
+        return namesOf(receivers
+                .get(receiver)
+                .repeated()
+                .filter(firedAlert -> firedAlert.mayBeOutdated(now.elapsed() + timeOffset)));
     }
 
-    /** An Alertmanager has a page with those labels, which lapses at that time unless it is renewed again. */
-    public synchronized void onListed(SortedMap<String, String> labels, long endsAt, Now now) {
-        if (firedAlerts.get(labels) instanceof FiredAlert firedAlert) {
-            long renewedAt = Math.min(now.elapsed(), endsAt - LEASE_MILLIS - timeOffset);
-            firedAlert.seenRenewedAt = Math.max(firedAlert.seenRenewedAt, renewedAt);
+    /** What is left to send of the last {@link #next}. */
+    public synchronized List<AlertmanagerNotice> withoutOutdated(int receiver, Now now) {
+        return receivers.get(receiver).dropOutdated(mayLackSites(now), now).stream()
+                .map(firedAlert -> firedAlert.notice(now.elapsed() + timeOffset))
+                .toList();
+    }
+
+    /** While the hubs are apart, the names of the alerts that the other hub may be renewing although they are resolved here, or may end although they are not. */
+    public synchronized Set<String> namesInDoubt(Now now) {
+        return !mayLackSites(now)
+                ? Set.of()
+                : namesOf(firedAlerts.values().stream()
+                        .filter(firedAlert -> resolutions.containsKey(firedAlert)
+                                || firedAlert.mayBeOutdated(now.elapsed() + timeOffset)));
+    }
+
+    public synchronized void onListed(int receiver, AlertmanagerListing listing, Now now) {
+        for (FiredAlert firedAlert : firedAlerts.values()) {
+            if (listing.names().contains(firedAlert.name())) {
+                OptionalLong renewedAt = listing.lapseTimeOf(firedAlert.alert).stream()
+                        .map(lapsesAt -> Math.min(now.elapsed(), lapsesAt - LEASE_MILLIS - timeOffset))
+                        .findAny();
+                firedAlert.seenRenewedAt = Math.max(firedAlert.seenRenewedAt, renewedAt.orElse(Long.MIN_VALUE));
+                receivers.get(receiver).onListed(firedAlert, renewedAt, listing.uptimeMillis(), now);
+            }
         }
+    }
+
+    private static Set<String> namesOf(Stream<FiredAlert> alerts) {
+        return alerts.map(FiredAlert::name).collect(Collectors.toCollection(TreeSet::new));
     }
 
     public synchronized void onDelivered(int receiver) {

@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.hub.model.Answer;
 import skycube.sql.Row;
@@ -17,6 +20,9 @@ import skycube.sql.Rows;
 /**
  * What one pass over an answer's rows found: the rows of the groups that have an alert, and the first of those that have none.
  * It keeps a few thousand rows at most, however many the answer has.
+ *
+ * <p>Rows may have equal group columns, as from two sides of a UNION ALL. The second such row, and each later one, then has its number as a
+ * further text of its group. Sure rows are numbered first, so the n-th alert fires while n of them are surely true, in whatever order they come.
  */
 final class AlertRowScan {
     /** Newcomers are taken in the query's order from this many rows. The rest are read as they lie, which spares a sort. */
@@ -32,22 +38,42 @@ final class AlertRowScan {
     private final Map<List<String>, Sighting> known = new HashMap<>();
     private final Map<List<String>, Sighting> sureNewcomers = new LinkedHashMap<>();
     private final Map<List<String>, Sighting> doubtfulNewcomers = new LinkedHashMap<>();
+    private final boolean numbersEqualRows;
+
+    /** By the texts of the group columns, the highest number of a row that has an alert. */
+    private final Map<List<String>, Integer> lastTracked = new HashMap<>();
+
+    /** Likewise, how many rows this pass has numbered. */
+    private final Map<List<String>, Integer> numbered = new HashMap<>();
+
+    /** Likewise, the rows in doubt, until the pass has seen all sure ones. */
+    private final Map<List<String>, List<Sighting>> doubtful = new LinkedHashMap<>();
+
+    private int doubtfulRowsOfNewcomers;
     private int sureRowsOfNewcomers;
 
-    /** @param mayRaise says which groups without an alert can get one from this answer */
+    /**
+     * @param mayRaise says which groups without an alert can get one from this answer
+     * @param numbersEqualRows if it is false, rows with equal group columns are one group
+     */
     AlertRowScan(
-            Answer answer, List<String> groupColumns, Set<List<String>> tracked, Predicate<List<String>> mayRaise) {
+            Answer answer,
+            List<String> groupColumns,
+            Set<List<String>> tracked,
+            Predicate<List<String>> mayRaise,
+            boolean numbersEqualRows) {
         columns = answer.columns();
         groupPlaces = groupColumns.stream().map(columns::indexOf).toList();
         this.tracked = tracked;
         this.mayRaise = mayRaise;
+        this.numbersEqualRows = numbersEqualRows;
+        int width = groupColumns.size();
+        tracked.forEach(group -> lastTracked.merge(
+                group.subList(0, width), group.size() > width ? Integer.parseInt(group.getLast()) : 1, Math::max));
         Rows rows = answer.rows();
+        scan(rows.page(0, Math.min(rows.count(), ORDERED_ROWS))::forEach);
         if (rows.count() > ORDERED_ROWS) {
-            rows.page(0, ORDERED_ROWS).forEach(this::see);
-            sureRowsOfNewcomers = 0;
-            rows.forEachInAnyOrder(this::see);
-        } else {
-            rows.page(0, rows.count()).forEach(this::see);
+            scan(rows::forEachInAnyOrder);
         }
     }
 
@@ -70,18 +96,44 @@ final class AlertRowScan {
         return sureNewcomers.size() < RuleState.MAX_ALERTS ? 0 : sureRowsOfNewcomers - sureNewcomers.size();
     }
 
+    private void scan(Consumer<Consumer<Row>> rows) {
+        numbered.clear();
+        doubtful.clear();
+        doubtfulRowsOfNewcomers = 0;
+        sureRowsOfNewcomers = 0;
+        rows.accept(this::see);
+        doubtful.forEach((texts, sightings) -> sightings.forEach(sighting -> addNext(texts, false, () -> sighting)));
+    }
+
     private void see(Row row) {
-        var group = new ArrayList<String>(groupPlaces.size());
+        var texts = new ArrayList<String>(groupPlaces.size());
         groupPlaces.forEach(
-                place -> group.add(LabelSanitizer.textOf(row.values().get(place))));
+                place -> texts.add(LabelSanitizer.textOf(row.values().get(place))));
+        if (!row.maybe()) {
+            addNext(texts, true, () -> sighting(row));
+        } else if (doubtful.getOrDefault(texts, List.of()).size() < lastTracked.getOrDefault(texts, 0)
+                || (mayRaise.test(texts) && doubtfulRowsOfNewcomers++ < RuleState.MAX_ALERTS)) {
+            doubtful.computeIfAbsent(texts, _ -> new ArrayList<>()).add(sighting(row));
+        }
+    }
+
+    /** Beyond a few thousand groups, only the rows of groups with an alert are still numbered. */
+    private void addNext(List<String> texts, boolean isSure, Supplier<Sighting> sighting) {
+        Map<List<String>, Sighting> newcomers = isSure ? sureNewcomers : doubtfulNewcomers;
+        boolean hasRoom = newcomers.size() < RuleState.MAX_ALERTS;
+        int number = numbersEqualRows && (numbered.size() < ORDERED_ROWS || lastTracked.containsKey(texts))
+                ? numbered.merge(texts, 1, Integer::sum)
+                : 1;
+        List<String> group = number == 1
+                ? texts
+                : Stream.concat(texts.stream(), Stream.of(Integer.toString(number)))
+                        .toList();
         if (tracked.contains(group)) {
-            // Two rows have equal labels if one has a null where the other has the text "null".
-            known.merge(group, sighting(row), (first, second) -> first.isSure() ? first : second);
+            known.merge(group, sighting.get(), (first, second) -> first.isSure() ? first : second);
         } else if (mayRaise.test(group)) {
-            Map<List<String>, Sighting> newcomers = row.maybe() ? doubtfulNewcomers : sureNewcomers;
-            sureRowsOfNewcomers += row.maybe() ? 0 : 1;
-            if (newcomers.size() < RuleState.MAX_ALERTS) {
-                newcomers.computeIfAbsent(group, _ -> sighting(row));
+            sureRowsOfNewcomers += isSure ? 1 : 0;
+            if (hasRoom) {
+                newcomers.computeIfAbsent(group, _ -> sighting.get());
             }
         }
     }

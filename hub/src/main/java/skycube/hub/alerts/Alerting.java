@@ -56,7 +56,7 @@ public final class Alerting {
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
     private volatile RuleEvaluationContext view =
-            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of());
+            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), 0, false);
 
     /**
      * Recovers from the store.
@@ -129,7 +129,12 @@ public final class Alerting {
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
         view = new RuleEvaluationContext(
-                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt);
+                time - now.elapsed(),
+                returnDetector.returnedAt(),
+                feed.twinPresentSince(),
+                heardAt,
+                feed.format(),
+                false);
         feed.setPresentSince(returnDetector.presentSince());
         for (SiteAlerts kind : SiteAlerts.values()) {
             String name = kind.alertName();

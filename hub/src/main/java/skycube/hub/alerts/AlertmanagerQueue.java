@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 
 /**
@@ -12,8 +14,27 @@ import skycube.cube.Now;
  * AlertOutbox}'s lock guards it.
  */
 final class AlertmanagerQueue {
-    /** In elapsed time, when a page was last sent, and when it was last sent or passed over. */
-    private record Lease(long sentAt, long reviewedAt) {}
+    /** A renewal that it lists within this time of this hub's own is taken for that one. */
+    private static final long SAME_RENEWAL_MILLIS = 1_000;
+
+    /** A page has not lapsed within this time, even if the Alertmanager's clock is minutes ahead. */
+    private static final long SURELY_HELD_MILLIS = AlertOutbox.LEASE_MILLIS * 5 / 6;
+
+    /** What is known of one page at this Alertmanager, in elapsed time. */
+    private static final class Lease {
+        long sentAt = Now.LONG_AGO;
+
+        /** When it was last sent or passed over. */
+        long reviewedAt = Now.LONG_AGO;
+
+        /** When the last request with it began that the Alertmanager has taken. */
+        long deliveredAt = Now.LONG_AGO;
+
+        long renewedByTwinAt = Now.LONG_AGO;
+
+        /** When it was first found that the other hub has ended it. */
+        long foundEndedAt = Now.LONG_AGO;
+    }
 
     /** Pages that have fired or ended since it was last told of them, oldest first. */
     private final LinkedHashSet<FiredAlert> news = new LinkedHashSet<>();
@@ -27,11 +48,21 @@ final class AlertmanagerQueue {
 
     void onFired(FiredAlert firedAlert) {
         news.add(firedAlert);
+        leases.computeIfPresent(firedAlert, (_, _) -> new Lease());
+    }
+
+    /** No window can resolve it before that elapsed time, so an end that was found earlier is no longer the last word. */
+    void onStillTrue(FiredAlert firedAlert, long resolvableAt) {
+        if (leases.get(firedAlert) instanceof Lease lease
+                && lease.foundEndedAt != Now.LONG_AGO
+                && lease.foundEndedAt < resolvableAt) {
+            onFired(firedAlert);
+        }
     }
 
     /** The process before this one may have sent it, so it is due for renewal. */
     void onRestored(FiredAlert firedAlert) {
-        leases.put(firedAlert, new Lease(Now.LONG_AGO, Now.LONG_AGO));
+        leases.put(firedAlert, new Lease());
     }
 
     /** Of a page that it was never offered it need hear nothing, so an Alertmanager that is down causes no backlog. */
@@ -66,12 +97,12 @@ final class AlertmanagerQueue {
         }
         while (underWay.size() < most
                 && !leases.isEmpty()
-                && leases.firstEntry().getValue().reviewedAt() <= renewUpTo) {
+                && leases.firstEntry().getValue().reviewedAt <= renewUpTo) {
             FiredAlert firedAlert = leases.firstEntry().getKey();
-            long sentAt = leases.firstEntry().getValue().sentAt();
+            long sentAt = leases.firstEntry().getValue().sentAt;
             boolean isHeld = sentAt > failedAt && now.since(sentAt) < AlertOutbox.LEASE_MILLIS / 3;
             if (isResolved.test(firedAlert) || (isHeld && mayWait.test(firedAlert))) {
-                leases.putLast(firedAlert, new Lease(sentAt, now.elapsed()));
+                review(firedAlert, now);
             } else {
                 send(firedAlert, now);
             }
@@ -79,8 +110,52 @@ final class AlertmanagerQueue {
         return List.copyOf(underWay);
     }
 
+    /** The pages of the last {@link #take} that it has taken before. */
+    Stream<FiredAlert> repeated() {
+        return underWay.stream().filter(firedAlert -> leaseOf(firedAlert).deliveredAt != Now.LONG_AGO);
+    }
+
+    /**
+     * A page that it does not list has been ended by the other hub, unless it has lapsed or the Alertmanager has restarted.
+     *
+     * @param renewedAt in elapsed time. It is empty if the page is not listed
+     */
+    void onListed(FiredAlert firedAlert, OptionalLong renewedAt, long uptimeMillis, Now now) {
+        if (!(leases.get(firedAlert) instanceof Lease lease)) {
+            return;
+        }
+        if (renewedAt.isPresent()) {
+            lease.foundEndedAt = Now.LONG_AGO;
+            lease.renewedByTwinAt = renewedAt.getAsLong() > lease.deliveredAt + SAME_RENEWAL_MILLIS
+                    ? renewedAt.getAsLong()
+                    : Now.LONG_AGO;
+        } else if (lease.foundEndedAt == Now.LONG_AGO
+                && now.since(lease.deliveredAt) < Math.min(uptimeMillis, SURELY_HELD_MILLIS)) {
+            lease.foundEndedAt = now.elapsed();
+        }
+    }
+
+    /**
+     * Drops from the last {@link #take} what would undo the other hub's newer word, and returns the rest. It comes up again with the renewals.
+     *
+     * @param mayLackSites if it is false, this hub has caught up with that word within 15 s, and its own counts from then on
+     */
+    List<FiredAlert> dropOutdated(boolean mayLackSites, Now now) {
+        underWay.removeIf(firedAlert -> {
+            Lease lease = leaseOf(firedAlert);
+            return firedAlert.isEnded
+                    ? firedAlert.isEndLate() && now.since(lease.renewedByTwinAt) < CatchUpGracePeriod.CATCH_UP_MILLIS
+                    : lease.foundEndedAt != Now.LONG_AGO
+                            && (mayLackSites || now.since(lease.foundEndedAt) < CatchUpGracePeriod.CATCH_UP_MILLIS);
+        });
+        return List.copyOf(underWay);
+    }
+
     /** Returns the pages of the last {@link #take} that it needs no more: those that were sent as ended. */
     List<FiredAlert> onDelivered() {
+        underWay.stream()
+                .filter(firedAlert -> !news.contains(firedAlert))
+                .forEach(firedAlert -> leaseOf(firedAlert).deliveredAt = takenAt);
         return releaseEndedBy(Long.MAX_VALUE);
     }
 
@@ -105,6 +180,18 @@ final class AlertmanagerQueue {
 
     private void send(FiredAlert firedAlert, Now now) {
         underWay.add(firedAlert);
-        leases.putLast(firedAlert, new Lease(now.elapsed(), now.elapsed()));
+        review(firedAlert, now).sentAt = now.elapsed();
+    }
+
+    /** Moves its lease to the end of the line. */
+    private Lease review(FiredAlert firedAlert, Now now) {
+        Lease lease = leaseOf(firedAlert);
+        lease.reviewedAt = now.elapsed();
+        leases.putLast(firedAlert, lease);
+        return lease;
+    }
+
+    private Lease leaseOf(FiredAlert firedAlert) {
+        return leases.computeIfAbsent(firedAlert, _ -> new Lease());
     }
 }

@@ -19,6 +19,9 @@ final class FiredAlert {
     /** The elapsed time before which it is not resolved. */
     long lastsUntil = Long.MIN_VALUE;
 
+    /** The end of the first window that could resolve it. */
+    long resolvableAt = Long.MAX_VALUE;
+
     /** The elapsed time of the latest renewal, by either hub, that an Alertmanager has told of. */
     long seenRenewedAt = Long.MIN_VALUE;
 
@@ -32,6 +35,19 @@ final class FiredAlert {
         long endsAt = isEnded ? Math.min(endedAt, time) : time + AlertOutbox.LEASE_MILLIS;
         return new AlertmanagerNotice(
                 alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
+    }
+
+    String name() {
+        return alert.labels().getOrDefault(LabelSanitizer.ALERT_NAME, "");
+    }
+
+    /** Whether the other hub may be ahead of this one: the window that decides has ended, or has come late. */
+    boolean mayBeOutdated(long time) {
+        return isEnded ? isEndLate() : resolvableAt <= time;
+    }
+
+    boolean isEndLate() {
+        return resolvableAt < endedAt - CatchUpGracePeriod.CATCH_UP_MILLIS;
     }
 
     /** Whether its newest true window has ended, and a hub which hears those sites may have resolved it. */

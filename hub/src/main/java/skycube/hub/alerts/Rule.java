@@ -13,11 +13,20 @@ import skycube.wire.AlertRule;
  * @param createdAt windows that had ended by then raise no alert
  */
 record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
-    /** @param group the texts of the group columns */
+    private static final String ROW_NUMBER = "row";
+
+    /** @param group the texts of the group columns, and then the row's number if {@linkplain AlertRowScan it has one} */
     SortedMap<String, String> labelsOf(List<String> group) {
         var labels = new TreeMap<>(settings.labels());
-        for (int column = 0; column < group.size(); column++) {
+        for (int column = 0; column < shape.groupColumns().size(); column++) {
             labels.put(LabelSanitizer.nameOf(shape.groupColumns().get(column)), group.get(column));
+        }
+        if (group.size() > shape.groupColumns().size()) {
+            String free = ROW_NUMBER;
+            while (labels.containsKey(free)) {
+                free += "_";
+            }
+            labels.put(free, group.getLast());
         }
         labels.put(LabelSanitizer.ALERT_NAME, name);
         return labels;

@@ -9,30 +9,45 @@ import skycube.cube.Span;
  * @param returnedAt when this hub last came back from being down or cut off
  * @param twinPresentSince since when the other hub has judged the rules; the greatest long if that is not known
  * @param heardAt by site, when it was last heard, if it has been
+ * @param format the format that the fleet has confirmed
+ * @param isCopy whether the answer is a final that was copied from the other hub
  */
-record RuleEvaluationContext(long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt) {
+record RuleEvaluationContext(
+        long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt, int format, boolean isCopy) {
+    /** A hub of release 0.2 could neither load an alert with a row's number, nor end its page. */
+    private static final int FORMAT_WITH_ROW_NUMBERS = 9;
+
     /** A hub that has been back for this long has paged for what it found, and has ended no page yet. */
     private static final long TWIN_CATCH_UP_MILLIS = 10_000;
 
     RuleEvaluationContext later(long millis) {
-        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt);
+        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, format, isCopy);
     }
 
     RuleEvaluationContext withTwinPresentSince(long since) {
-        return new RuleEvaluationContext(time, returnedAt, since, heardAt);
+        return new RuleEvaluationContext(time, returnedAt, since, heardAt, format, isCopy);
     }
 
-    /** The hub that makes a final answer judges it, so it counts as having been there for that window, whenever it started. */
     RuleEvaluationContext ofCopiedFinal() {
-        return withTwinPresentSince(Long.MIN_VALUE);
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, format, true);
+    }
+
+    boolean numbersEqualRows() {
+        return format >= FORMAT_WITH_ROW_NUMBERS;
     }
 
     /**
-     * Whether the other hub was there for the window or has caught up on it, and this one came back only after the next had ended.
-     * The other has then paged for its rows, and may have resolved those pages since.
+     * Whether the window ended in this hub's absence, the other hub has paged for its rows, and the next window may have resolved those pages by now.
+     * A hub gets the windows that it has missed some seconds after its return.
      */
     boolean hasMissed(Span window, long slideMillis) {
-        return window.end() + slideMillis <= returnedAt
-                && twinPresentSince < Math.max(window.end(), returnedAt - TWIN_CATCH_UP_MILLIS);
+        long nextEnd = window.end() + slideMillis;
+        if (nextEnd <= returnedAt) {
+            // The hub that makes a final answer judges it, whenever it started.
+            return isCopy || twinPresentSince < Math.max(window.end(), returnedAt - TWIN_CATCH_UP_MILLIS);
+        }
+        // A hub that came back later still may have left this window to this one.
+        boolean wasTwinThere = twinPresentSince < window.end() || (isCopy && twinPresentSince == Long.MAX_VALUE);
+        return window.end() <= returnedAt && nextEnd <= time && wasTwinThere;
     }
 }

@@ -188,6 +188,7 @@ final class RuleRunner {
                         owner,
                         pagesOf(alerts),
                         query.windows().length(),
+                        query.windows().slide(),
                         parts.clock().get());
         end();
     }

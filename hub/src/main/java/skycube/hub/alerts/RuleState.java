@@ -58,7 +58,8 @@ final class RuleState {
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
-                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()));
+                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()),
+                hub.numbersEqualRows());
         alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
         makeRoom(rows.sureNewcomers().size() + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);

@@ -16,6 +16,7 @@ import skycube.wire.AlertRule;
 /** Window number N runs from second 10 N. */
 class RuleStateTest {
     private final Map<String, Long> heardAt = new HashMap<>();
+    private int format = 9;
     private long returnedAt;
     private long twinPresentSince;
     private Rule rule = rule(0, false);
@@ -365,6 +366,63 @@ class RuleStateTest {
         assertThat(alerts()).doesNotContain("x FIRING");
     }
 
+    @Test
+    void rowsWithEqualLabelsHaveAnAlertEachAndTheSureOnesComeFirst() {
+        judge(1, window(0).maybe("x").with("x").with("y").with("x"));
+        assertThat(numberedAlerts()).containsExactly("x FIRING", "y FIRING", "x2 FIRING", "x3 UNDECIDED");
+
+        state = new RuleState(
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+        judge(23, window(1).asFinal().maybe("x").with("x"));
+        assertThat(numberedAlerts()).containsExactly("x FIRING", "x2 FIRING");
+
+        judge(33, window(2).asFinal().with("x"));
+        assertThat(numberedAlerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void theyAreCountedOnceInAnAnswerThatIsReadTwice() {
+        judge(
+                1,
+                window(0)
+                        .withMany(
+                                9_000,
+                                row -> row % 8_000 == 0
+                                        ? MadeUpAnswer.row("x", false)
+                                        : MadeUpAnswer.row("d" + row, true)));
+
+        assertThat(numberedAlerts())
+                .filteredOn(alert -> alert.startsWith("x"))
+                .containsExactly("x FIRING", "x2 FIRING");
+    }
+
+    @Test
+    void theyAreOneAlertWhileTheHubsCanBeRolledBack() {
+        format = 8;
+
+        judge(1, window(0).with("x").with("x"));
+
+        assertThat(numberedAlerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void theLastWindowBeforeAReturnRevivesNoPageIfItComesAfterTheNextHasEnded() {
+        returnedAt = 98_000;
+
+        judge(106, window(8).asFinal().with("over").with("lasting"));
+        assertThat(alerts()).doesNotContain("over FIRING");
+
+        judge(106, window(9).asFinal().with("lasting"));
+        assertThat(alerts()).containsExactly("lasting FIRING");
+    }
+
+    private List<String> numberedAlerts() {
+        return state.alerts().stream()
+                .map(alert ->
+                        alert.labels().get("domain") + alert.labels().getOrDefault("row", "") + " " + alert.state())
+                .toList();
+    }
+
     private void use(Rule other) {
         rule = other;
         state = new RuleState(other);
@@ -373,7 +431,7 @@ class RuleStateTest {
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
                 answer.build(),
-                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt),
+                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, format, false),
                 RuleState.MAX_ALERTS);
     }
 

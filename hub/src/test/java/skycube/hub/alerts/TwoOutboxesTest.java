@@ -1,0 +1,192 @@
+package skycube.hub.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.ByteReader;
+import skycube.cube.Now;
+import skycube.testing.KnownBug;
+
+/** Both hubs have paged at one Alertmanager for a window that has ended. East then learns more than west, or learns it sooner. */
+class TwoOutboxesTest {
+    private static final HubReach APART = new HubReach(Set.of("site"), Now.LONG_AGO);
+    private static final long WALL_AT_START = 1_800_000_000_000L;
+
+    private final Map<SortedMap<String, String>, Long> held = new HashMap<>();
+    private final List<String> changes = new ArrayList<>();
+    private int second;
+    private int startedAtSecond = -100;
+    private boolean takesWest = true;
+    private final AlertOutbox east = new AlertOutbox(1, now());
+    private AlertOutbox west = new AlertOutbox(1, now());
+
+    @BeforeEach
+    void page() {
+        fire(east, 0);
+        fire(west, 0);
+        assertThat(run(20)).containsExactly("1 fires");
+    }
+
+    @Test
+    void aHubThatIsCutOffForHoursRevivesNoPageEvenIfTheAlertmanagerRestartsLater() {
+        west.setReach(APART);
+        resolve(east);
+        assertThat(run(60)).containsExactly("22 ends");
+
+        restartAlertmanager();
+
+        assertThat(run(8_000)).isEmpty();
+    }
+
+    @Test
+    void norDoesOneThatCouldNotReachTheAlertmanagerEither() {
+        takesWest = false;
+        resolve(east);
+        run(20);
+        west.setReach(APART);
+        run(1_800);
+
+        takesWest = true;
+
+        assertThat(run(1_800)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "a hub does not store which pages it has delivered", failsWith = "fires")
+    void norDoesOneThatRestartsWhileItIsCutOff() {
+        resolve(east);
+        run(5);
+        Map<String, byte[]> saved = west.takeUnsaved();
+
+        west = new AlertOutbox(1, now());
+        saved.forEach((owner, bytes) -> west.restore(owner, new ByteReader(bytes)));
+        west.setReach(APART);
+        fire(west, 0);
+
+        assertThat(run(60)).isEmpty();
+    }
+
+    @Test
+    void itPagesAtOnceIfTheRowIsTrueAgain() {
+        west.setReach(APART);
+        resolve(east);
+        run(60);
+
+        fire(west, 90);
+
+        assertThat(run(5)).containsExactly("81 fires");
+    }
+
+    @Test
+    void aPageThatTheAlertmanagerHasOnlyForgottenComesBackAndNeverLapses() {
+        west.setReach(APART);
+        east.setReach(APART);
+
+        restartAlertmanager();
+
+        assertThat(run(8_000)).containsExactly("1201 fires");
+        assertThat(held.values()).singleElement().matches(lapsesAt -> lapsesAt > now().wall());
+    }
+
+    @Test
+    void aHubThatIsSecondsBehindInABackfillRenewsNoPageThatTheOtherHasEnded() {
+        resolve(east);
+        assertThat(run(14)).containsExactly("22 ends");
+
+        resolve(west);
+
+        assertThat(run(100)).isEmpty();
+    }
+
+    @Test
+    void butOneThatHearsAllAndStillHoldsTheAlertHasTheLastWord() {
+        resolve(east);
+
+        assertThat(run(100)).containsExactly("22 ends", "61 fires");
+    }
+
+    @Test
+    void itsEndOfOneIncidentDoesNotEndTheOthersPageForTheNext() {
+        resolve(east);
+        run(3);
+        resolve(west);
+        fire(east, 10);
+        assertThat(run(3)).containsExactly("24 fires");
+        fire(west, 10);
+        assertThat(run(3)).isEmpty();
+
+        resolve(east);
+        resolve(west);
+
+        assertThat(run(100)).containsExactly("31 ends");
+        assertThat(List.of(east, west)).allMatch(hub -> hub.owners().isEmpty());
+    }
+
+    /** Alertmanager drops the label without a value. */
+    private void fire(AlertOutbox hub, int trueUntilSecond) {
+        var labels = new TreeMap<>(Map.of("alertname", "rule", "domain", ""));
+        var alert = new Alert(
+                labels,
+                Alert.State.FIRING,
+                new TreeMap<>(),
+                WALL_AT_START,
+                WALL_AT_START + 1_000L * trueUntilSecond,
+                Set.of("site"));
+        hub.setFiring("rule", List.of(alert), now());
+    }
+
+    private void resolve(AlertOutbox hub) {
+        hub.setFiring("rule", List.of(), now());
+    }
+
+    private Now now() {
+        return new Now(1_000L * second, WALL_AT_START + 1_000L * second);
+    }
+
+    private void restartAlertmanager() {
+        held.clear();
+        startedAtSecond = second;
+    }
+
+    /** Returns how the page changed at the Alertmanager in those seconds. */
+    private List<String> run(int seconds) {
+        changes.clear();
+        for (int left = seconds; left > 0; left--) {
+            second++;
+            send(east, true);
+            send(west, takesWest);
+        }
+        return List.copyOf(changes);
+    }
+
+    private void send(AlertOutbox hub, boolean isInReach) {
+        hub.onServing(now().wall(), false, now());
+        var _ = hub.next(0, now());
+        if (!isInReach) {
+            hub.onFailed(0);
+            return;
+        }
+        for (Set<String> names : List.of(hub.namesToCheck(0, now()), hub.namesInDoubt(now()))) {
+            hub.onListed(0, new AlertmanagerListing(names, held, 1_000L * (second - startedAtSecond)), now());
+        }
+        hub.withoutOutdated(0, now()).forEach(this::take);
+        hub.onDelivered(0);
+    }
+
+    private void take(AlertmanagerNotice notice) {
+        var labels = new TreeMap<>(Map.of("alertname", notice.labels().get("alertname")));
+        boolean fires = notice.endsAt() > now().wall();
+        if (fires != held.containsKey(labels)) {
+            changes.add(second + (fires ? " fires" : " ends"));
+        }
+        held.compute(labels, (_, _) -> fires ? notice.endsAt() : null);
+    }
+}
