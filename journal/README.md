@@ -174,6 +174,7 @@ Older entries use [older names of classes](class-names.md).
 - [open-leads](open-leads.md): leads that nobody has settled.
 - [check-after-the-fixes](check-after-the-fixes.md): the checks after the fixes for 0.3.0.
 - [limits-or-bugs](limits-or-bugs.md): which limits hid a broken promise.
+- [tests-without-their-fixes](tests-without-their-fixes.md): do the tests fail without their fixes?.
 
 **Bugs in a site's log**
 - [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
