@@ -3,7 +3,9 @@ package skycube.wire;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import skycube.cube.ByteReader;
@@ -29,7 +31,8 @@ public final class ControlMessageCodec {
             case VoteRequest.Witness witness ->
                 out.getWitnessBuilder()
                         .setFleetDigest(witness.fleetDigest())
-                        .addAllLogs(SealDigestHistoryCodec.toProto(witness.logs()));
+                        .addAllLogs(SealDigestHistoryCodec.toProto(witness.logs()))
+                        .addAllStarts(timesToProto(witness.starts()));
             case VoteRequest.ReadLog read -> out.setReadLog(SealDigestHistoryCodec.toProto(read.times()));
         }
         return out.build().toByteArray();
@@ -49,7 +52,8 @@ public final class ControlMessageCodec {
                 new VoteRequest.Witness(
                         in.getId(),
                         in.getWitness().getFleetDigest(),
-                        SealDigestHistoryCodec.trailsOf(in.getWitness().getLogsList()));
+                        SealDigestHistoryCodec.trailsOf(in.getWitness().getLogsList()),
+                        timesOf(in.getWitness().getStartsList()));
             case READ_LOG -> new VoteRequest.ReadLog(in.getId(), SealDigestHistoryCodec.timesOf(in.getReadLog()));
             case KIND_NOT_SET -> throw new CorruptException("a request for a vote is of no known kind");
         };
@@ -107,10 +111,9 @@ public final class ControlMessageCodec {
         votes.logs()
                 .forEach((site, log) -> out.addLogsBuilder()
                         .setLog(SealDigestHistoryCodec.toProto(site, log.digestHistory()))
-                        .setLossEpoch(log.lossEpoch()));
-        votes.retirements()
-                .forEach((site, until) ->
-                        out.addRetirementsBuilder().setSite(site).setUntil(until));
+                        .setLossEpoch(log.lossEpoch())
+                        .setStart(log.start()));
+        out.addAllRetirements(timesToProto(votes.retirements()));
         return out.build().toByteArray();
     }
 
@@ -120,10 +123,11 @@ public final class ControlMessageCodec {
         for (Proto.WitnessedLog one : in.getLogsList()) {
             SealDigestHistory digestHistory =
                     SealDigestHistoryCodec.trailOf(one.getLog().getTrail());
-            logs.put(one.getLog().getSite(), new VoterState.WitnessedLog(one.getLossEpoch(), digestHistory));
+            logs.put(
+                    one.getLog().getSite(),
+                    new VoterState.WitnessedLog(one.getLossEpoch(), digestHistory, one.getStart()));
         }
-        var retirements = new TreeMap<String, Long>();
-        in.getRetirementsList().forEach(one -> retirements.put(one.getSite(), one.getUntil()));
+
         return new VoterState.Stored(
                 in.getVersion(),
                 in.getFleetDigest(),
@@ -131,7 +135,22 @@ public final class ControlMessageCodec {
                 motionIf(in.hasAccepted(), in.getAccepted()),
                 claimsOf(in.getClaims()),
                 logs,
-                retirements);
+                timesOf(in.getRetirementsList()));
+    }
+
+    private static List<Proto.SiteTime> timesToProto(SortedMap<String, Long> bySite) {
+        return bySite.entrySet().stream()
+                .map(one -> Proto.SiteTime.newBuilder()
+                        .setSite(one.getKey())
+                        .setTime(one.getValue())
+                        .build())
+                .toList();
+    }
+
+    private static SortedMap<String, Long> timesOf(List<Proto.SiteTime> in) {
+        var bySite = new TreeMap<String, Long>();
+        in.forEach(one -> bySite.put(one.getSite(), one.getTime()));
+        return bySite;
     }
 
     private static Proto.Vote toProto(VoteReply.Vote vote) {

@@ -1,6 +1,9 @@
 package skycube.wire;
 
+import java.util.List;
 import java.util.Optional;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.wire.vote.SealDigest;
 
@@ -59,13 +62,19 @@ public sealed interface FrameMessage extends Message {
             this(schemaDigest, log, checkedEpoch, AddedFieldStartTimes.NONE);
         }
 
-        /** Whether the log has a start that may have caused that loss, and that not every hub has checked yet. */
-        public boolean awaitsCheckOf(FleetSite.DataLoss loss) {
-            LogHistory.Epoch afterLoss = loss.log().newest();
+        /** The starts at which the log may have gone back, and that not every hub has checked yet. The newest comes first. */
+        public List<LogHistory.Epoch> uncheckedStarts() {
             return log.epochs().reversed().stream()
                     .takeWhile(epoch -> epoch.id() != checkedEpoch)
-                    .anyMatch(epoch -> epoch.mayFollowLoss()
-                            && epoch.afterPosition() <= afterLoss.afterPosition()
+                    .filter(LogHistory.Epoch::mayFollowLoss)
+                    .toList();
+        }
+
+        /** Whether one of the unchecked starts may have caused that loss. */
+        public boolean awaitsCheckOf(FleetSite.DataLoss loss) {
+            LogHistory.Epoch afterLoss = loss.log().newest();
+            return uncheckedStarts().stream()
+                    .anyMatch(epoch -> epoch.afterPosition() <= afterLoss.afterPosition()
                             && epoch.sealedBefore() <= afterLoss.sealedBefore());
         }
     }
@@ -158,4 +167,23 @@ public sealed interface FrameMessage extends Message {
      *     if the hub cannot tell.
      */
     record LogWentBack(long sealedBefore) implements FrameMessage {}
+
+    /**
+     * What a hub has found out from the witnesses of a site's log, while the other hub has yet to check a start of it.
+     *
+     * @param epoch the id of that start
+     * @param finalsEndBy no final of a later window rests on a history that the start has lost, or ever will
+     * @param sealedBefore how far two witnesses hold marks that are not known to be of the present history. One alone may be lying.
+     */
+    record StartWitnessed(long epoch, long finalsEndBy, long sealedBefore) implements FrameMessage {
+        public static final StartWitnessed NONE = new StartWitnessed(0, 0, 0);
+
+        public void write(ByteWriter out) {
+            out.fixed(epoch).varint(finalsEndBy).varint(sealedBefore);
+        }
+
+        public static StartWitnessed read(ByteReader in) {
+            return new StartWitnessed(in.fixed(), in.varint(), in.varint());
+        }
+    }
 }

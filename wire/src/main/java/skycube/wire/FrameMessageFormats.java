@@ -16,6 +16,7 @@ import skycube.wire.FrameMessage.Lost;
 import skycube.wire.FrameMessage.Origin;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FrameMessage.Role;
+import skycube.wire.FrameMessage.StartWitnessed;
 import skycube.wire.vote.SealDigest;
 
 /** The bytes of each {@link FrameMessage}. */
@@ -35,11 +36,8 @@ final class FrameMessageFormats {
                     FrameMessage.RenewalOffer.class,
                     (m, out) -> m.chain().write(out),
                     in -> new FrameMessage.RenewalOffer(FrameChainId.read(in))),
-            format(
-                    95,
-                    LogWentBack.class,
-                    (m, out) -> out.signed(m.sealedBefore()),
-                    in -> new LogWentBack(in.signed())));
+            format(95, LogWentBack.class, (m, out) -> out.signed(m.sealedBefore()), in -> new LogWentBack(in.signed())),
+            format(96, StartWitnessed.class, StartWitnessed::write, StartWitnessed::read));
 
     private FrameMessageFormats() {}
 

@@ -25,9 +25,12 @@ public sealed interface VoteRequest {
     /**
      * Asks the voter to record how far some sites' logs have come, unless it has seen another history of one.
      *
-     * @param logs by site
+     * @param logs by site. For an empty trail, the voter only says what it holds.
+     * @param starts for some of those logs, when it last started on disks that may be old. The voter then records no more of a history
+     *     that lacks that start, so no further final can rest on what the start has lost.
      */
-    record Witness(long id, long fleetDigest, SortedMap<String, SealDigestHistory> logs) implements VoteRequest {}
+    record Witness(long id, long fleetDigest, SortedMap<String, SealDigestHistory> logs, SortedMap<String, Long> starts)
+            implements VoteRequest {}
 
     /**
      * Asks a site for the marks of its own log.

@@ -19,8 +19,15 @@ import skycube.wire.vote.SealDigestHistory;
  * fence. Claims and witnessed logs outlast versions.
  */
 public final class VoterState {
-    /** @param lossEpoch names the site's newest accepted loss when the trail began, or is 0 */
-    record WitnessedLog(long lossEpoch, SealDigestHistory digestHistory) {}
+    /**
+     * @param lossEpoch names the site's newest accepted loss when the trail began, or is 0
+     * @param start the latest of {@link VoteRequest.Witness#starts}, or 0 once the trail has passed it and so rules out other histories by itself
+     */
+    record WitnessedLog(long lossEpoch, SealDigestHistory digestHistory, long start) {
+        WitnessedLog {
+            start = start > digestHistory.newest().sealedBefore() ? start : 0;
+        }
+    }
 
     /** The promise, the proposal and the retirements belong to the version with that number and digest. */
     record Stored(
@@ -156,23 +163,29 @@ public final class VoterState {
         if (request.fleetDigest() != fleetDigest) {
             return new VoteReply.Witnessed(request.id(), true, unmatched);
         }
-        request.logs().forEach((site, offered) -> witness(site, offered).ifPresent(held -> unmatched.put(site, held)));
+        request.logs()
+                .forEach((site, offered) -> witness(
+                                site, offered, request.starts().getOrDefault(site, 0L))
+                        .ifPresent(held -> unmatched.put(site, held)));
         return new VoteReply.Witnessed(request.id(), false, unmatched);
     }
 
-    /** Returns what it holds instead, unless one of the two trails passes through the other's newest mark. */
-    private Optional<SealDigestHistory> witness(String name, SealDigestHistory offered) {
+    /** Returns what it holds instead, unless that has the offer's newest mark, or the offer continues it and lacks no start. */
+    private Optional<SealDigestHistory> witness(String name, SealDigestHistory offered, long start) {
         long lossEpoch = digested.flatMap(fleet -> fleet.site(name))
                 .map(VoterState::lossEpochOf)
                 .orElse(0L);
-        SealDigestHistory held = logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch
-                ? log.digestHistory
-                : SealDigestHistory.EMPTY;
-        if (!held.isEmpty() && !offered.contains(held.newest()) && !held.contains(offered.newest())) {
-            return Optional.of(held);
-        }
-        logs.put(name, new WitnessedLog(lossEpoch, held.with(offered.sealDigests())));
-        return Optional.empty();
+        WitnessedLog known = logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch
+                ? log
+                : new WitnessedLog(lossEpoch, SealDigestHistory.EMPTY, 0);
+        SealDigestHistory held = known.digestHistory;
+        boolean isRecorded = held.contains(offered.newest())
+                || (start >= known.start && (held.isEmpty() || offered.contains(held.newest())));
+        logs.put(
+                name,
+                new WitnessedLog(
+                        lossEpoch, isRecorded ? held.with(offered.sealDigests()) : held, Math.max(start, known.start)));
+        return isRecorded ? Optional.empty() : Optional.of(held);
     }
 
     /** An accepted loss begins a new history of the site's log. This names it, and is 0 before the first. */

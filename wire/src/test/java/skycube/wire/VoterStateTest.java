@@ -112,6 +112,21 @@ class VoterStateTest {
     }
 
     @Test
+    void aWitnessThatKnowsOfAStartRecordsNoMoreOfAHistoryWithoutIt() {
+        long start = 10 * Span.SLICE_MILLIS;
+        witness(trail(1, 1, 3));
+
+        assertThat(witness(SealDigestHistory.EMPTY, start)).containsEntry("fra", trail(1, 1, 3));
+
+        assertThat(witness(trail(1, 1, 2))).as("what it has already").isEmpty();
+        assertThat(witness(trail(1, 1, 5))).containsEntry("fra", trail(1, 1, 3));
+        assertThat(witness(trail(1, 1, 10), start)).isEmpty();
+        assertThat(witness(trail(1, 1, 11)))
+                .as("once the trail has passed the start")
+                .isEmpty();
+    }
+
+    @Test
     void aTrailOfADayKeepsAMarkNearEveryAge() {
         SealDigestHistory digestHistory = SealDigestHistory.EMPTY;
         int seals = 17_280;
@@ -138,7 +153,12 @@ class VoterStateTest {
     }
 
     private Map<String, SealDigestHistory> witness(SealDigestHistory digestHistory) {
-        var request = new VoteRequest.Witness(1, fleet.digest(), new TreeMap<>(Map.of("fra", digestHistory)));
+        return witness(digestHistory, 0);
+    }
+
+    private Map<String, SealDigestHistory> witness(SealDigestHistory digestHistory, long start) {
+        var request = new VoteRequest.Witness(
+                1, fleet.digest(), new TreeMap<>(Map.of("fra", digestHistory)), new TreeMap<>(Map.of("fra", start)));
         return ((VoteReply.Witnessed) apply(request)).unmatched();
     }
 

@@ -36,7 +36,8 @@ public final class LinkComponents implements LinkState {
         membership = new Membership(parts, windowStore, sites, connections, catalogs, start);
         voters = new VoterLinks(connections, sites);
         tails = new TailRoutes(connections, sites);
-        witnesses = new LogWitnessCoordinator(parts.store(), sites, voters, Math.floorMod(start.wall(), 1 << 27));
+        witnesses = new LogWitnessCoordinator(
+                parts.store(), windowStore, sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
         flowController = new FlowController(parts.capacity(), intake.pace(), windowStore, sites, connections, catalogs);
         router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, admission);

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
@@ -23,6 +24,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.LogHistory;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 import skycube.wire.VoterState;
@@ -59,6 +61,8 @@ public final class LogWitnessCoordinator {
     private record Open(String voter, long sentAt, Consumer<VoteReply> onReply) {}
 
     private final Store store;
+    private final WindowStore windowStore;
+    private final UncheckedStartInquiry inquiry;
     private final SiteReceiverRegistry receivers;
     private final VoterLinks voters;
     private final Map<String, Site> sites = new HashMap<>();
@@ -71,10 +75,18 @@ public final class LogWitnessCoordinator {
     private long nextId;
 
     /** @param firstId should differ from one process to the next, since the other hub may relay a late reply */
-    LogWitnessCoordinator(Store store, SiteReceiverRegistry receivers, VoterLinks voters, long firstId) {
+    LogWitnessCoordinator(
+            Store store,
+            WindowStore windowStore,
+            SiteReceiverRegistry receivers,
+            Connections connections,
+            VoterLinks voters,
+            long firstId) {
         this.store = store;
         this.receivers = receivers;
         this.voters = voters;
+        this.windowStore = windowStore;
+        inquiry = new UncheckedStartInquiry(receivers, connections, this::announceStart);
         nextId = firstId;
     }
 
@@ -126,6 +138,9 @@ public final class LogWitnessCoordinator {
             if (site.log.onFrame(frame.number() == 0, frame.progress().sealDigest())) {
                 changed.put(site.name, site);
             }
+            if (frame.number() == 0) {
+                inquiry.onChain(site.name);
+            }
             if (!site.log.isChainChecked()) {
                 wanted.putIfAbsent(site.name, Long.MIN_VALUE);
             }
@@ -153,6 +168,7 @@ public final class LogWitnessCoordinator {
                         offers.computeIfAbsent(witness, _ -> new TreeMap<>()).put(name, digestHistory),
                 now));
         offers.forEach((witness, digestHistories) -> offer(witness, digestHistories, now));
+        inquiry.poll(name -> requireNonNull(sites.get(name)).committee.members(), now);
     }
 
     private static boolean isSettled(Site site, long end) {
@@ -192,7 +208,35 @@ public final class LogWitnessCoordinator {
                 }
             }
         };
-        send(witness, id -> new VoteRequest.Witness(id, fleetDigest, digestHistories), onReply, now);
+        sendTrails(witness, digestHistories, onReply, now);
+    }
+
+    private void announceStart(String site, String witness, LongConsumer onHeldThrough, Now now) {
+        Consumer<VoteReply> onReply = reply -> {
+            if (reply instanceof VoteReply.Witnessed(var _, boolean isOtherVersion, var held) && !isOtherVersion) {
+                SealDigest newest =
+                        held.getOrDefault(site, SealDigestHistory.EMPTY).newest();
+                onHeldThrough.accept(requireNonNull(sites.get(site)).log.chainHas(newest) ? 0 : newest.sealedBefore());
+            }
+        };
+        if (voters.isInReach(witness, now)) {
+            sendTrails(witness, new TreeMap<>(Map.of(site, SealDigestHistory.EMPTY)), onReply, now);
+        }
+    }
+
+    private void sendTrails(
+            String witness, SortedMap<String, SealDigestHistory> trails, Consumer<VoteReply> onReply, Now now) {
+        var starts = new TreeMap<String, Long>();
+        if (receivers.fleet().format() >= 9) {
+            trails.keySet()
+                    .forEach(site -> windowStore.knownLog(site).history().epochs().stream()
+                            .filter(LogHistory.Epoch::mayFollowLoss)
+                            .map(LogHistory.Epoch::startMillis)
+                            .filter(start ->
+                                    !requireNonNull(sites.get(site)).committee.hasRecorded(witness, start))
+                            .forEach(start -> starts.merge(site, start, Math::max)));
+        }
+        send(witness, id -> new VoteRequest.Witness(id, fleetDigest, trails, starts), onReply, now);
     }
 
     /** Asks the site for its marks at the trail's times. A reply counts only if it comes from the followed chain's history. */

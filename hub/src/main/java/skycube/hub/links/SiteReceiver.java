@@ -111,7 +111,12 @@ public final class SiteReceiver {
 
     /** See {@link Origin#checkedEpoch}. It is 0 while no chain is followed. */
     long checkedEpoch() {
-        return firstFrame == null ? 0 : firstFrame.origin().orElseThrow().checkedEpoch();
+        return origin().map(Origin::checkedEpoch).orElse(0L);
+    }
+
+    /** That of the chain which is followed, if one is. */
+    Optional<Origin> origin() {
+        return firstFrame == null ? Optional.empty() : firstFrame.origin();
     }
 
     PeerLogProgress peerLog() {

@@ -1,10 +1,12 @@
 package skycube.hub.links;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import skycube.cube.Now;
@@ -34,6 +36,15 @@ final class WitnessCommittee {
     void setMembers(List<String> names) {
         witnesses.keySet().retainAll(names);
         names.forEach(name -> witnesses.computeIfAbsent(name, _ -> new Witness()));
+    }
+
+    Set<String> members() {
+        return Collections.unmodifiableSet(witnesses.keySet());
+    }
+
+    /** Whether that witness is known to have recorded the followed history up to that time. */
+    boolean hasRecorded(String name, long time) {
+        return witnesses.get(name) instanceof Witness witness && witness.held.sealedBefore() >= time;
     }
 
     /** A quorum of the witnesses has recorded the followed history up to this time. */

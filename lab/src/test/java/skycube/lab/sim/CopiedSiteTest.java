@@ -6,6 +6,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,12 +16,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.hub.model.Answer;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.SiteLog;
-import skycube.testing.KnownBug;
 
 /** A site stops at second 45, with the window from second 30 final, and starts again at second 60. */
 @Execution(CONCURRENT)
@@ -71,6 +72,7 @@ class CopiedSiteTest {
         assertThat(saves(79)).isTrue();
 
         hubs.machine(WEST).kill();
+        hubs.separate("s2", "east"); // Without it, the witnesses cannot speak for west.
         hubs.join("s1", "east");
         hubs.run(20);
         assertThat(saves(32)).isFalse();
@@ -105,11 +107,68 @@ class CopiedSiteTest {
     }
 
     @Test
-    @KnownBug(value = "a snapshot looks like a power cut, after which one hub must be enough", failsWith = "a receipt")
     void norASnapshot() {
         startOn(backUpAndMakeAFinalThatOnlyTheAbsentHubHas().onCopiedFolders());
 
         assertNeverSaves(112);
+        assertThat(saves(129))
+                .as("a record of a window that the witnesses know to have no final")
+                .isTrue();
+    }
+
+    @Test
+    void norDoWitnessesThatHaveGoneBackToSnapshotsToo() {
+        SimulatedLog first = hubs.world().sites().getFirst().log().copy();
+        SimulatedLog last = hubs.world().sites().getLast().log().copy();
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        List.of("s0", "s2", "east").forEach(other -> hubs.separate(other, "west"));
+        startOn(backUpAndMakeAFinalThatOnlyTheAbsentHubHas().onCopiedFolders());
+        hubs.restartSiteOn(0, first.onCopiedFolders());
+        hubs.restartSiteOn(2, last.onCopiedFolders());
+        List.of("s0", "s2").forEach(other -> hubs.join(other, "west"));
+
+        assertNeverSaves(112);
+    }
+
+    /** East has the lost history's totals, and lacks only s2's. It returns where it hears neither west nor the restored site. */
+    @Test
+    void theAbsentHubMakesNoFinalFromTheLostHistoryOnceTheSiteHasTakenARecordOfThatWindow() {
+        startOn(site.log());
+        hubs.runUntil(100);
+        hubs.machine(WEST).kill();
+        hubs.separate("s2", "east");
+        hubs.run(2);
+        SimulatedLog snapshot = site.log().copy();
+        hubs.runUntil(130);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(15);
+        startOn(snapshot.onCopiedFolders());
+        hubs.run(8);
+        assertThat(save(112).orElseThrow().late()).isZero();
+        hubs.machine(WEST).kill();
+
+        hubs.separate("s1", "east");
+        hubs.join("s2", "east");
+        hubs.machine(EAST).start();
+        hubs.run(40);
+
+        assertThat(hubs.answer(EAST, "all", 110).sites()).hasSize(3).allMatch(Answer.Coverage::complete);
+        assertThat(hubs.isFinal(EAST, "all", 110)).isFalse();
+    }
+
+    @Test
+    void withoutEnoughWitnessesAPowerCutWaitsForBothHubs() {
+        hubs.machine(EAST).kill();
+        hubs.separate("s2", "west");
+        startOn(site.log().copy().onCopiedFolders());
+        assertNeverSaves(50);
+
+        hubs.machine(EAST).start();
+        hubs.run(20);
+
+        assertThat(save(50).orElseThrow().late()).isZero();
     }
 
     private SimulatedLog backUpAndMakeAFinalThatOnlyTheAbsentHubHas() {

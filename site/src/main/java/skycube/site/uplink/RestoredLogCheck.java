@@ -10,17 +10,20 @@ import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
 import skycube.wire.Fleet;
+import skycube.wire.FrameMessage.StartWitnessed;
 import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
 
 /**
  * Finds out from the hubs whether the log lost any seals when it started on disks that may be old. A hub follows a chain only if the
  * log has all that it has counted, or if the loss was accepted. One that knows of a loss at a start which is still unchecked says how far it
- * had heard the lost history seal. The uplink's thread reports events, and any thread may read the findings.
+ * had heard the lost history seal. While one hub is away, the other says what the log's witnesses hold.
+ * The uplink's thread reports events, and any thread may read the findings.
  */
 final class RestoredLogCheck {
     private final Map<String, Long> lostSealsByHub = new HashMap<>();
     private LogHistory history = LogHistory.EMPTY;
+    private StartWitnessed witnessed = StartWitnessed.NONE;
     private long newestDoubtfulEpoch;
     private long newestDoubtfulStartMillis;
     private volatile @Nullable HubCheckResults stored;
@@ -35,11 +38,16 @@ final class RestoredLogCheck {
         newestDoubtfulEpoch = newest.map(Epoch::id).orElse(0L);
         newestDoubtfulStartMillis = newest.map(Epoch::startMillis).orElse(0L);
         lostSealsByHub.clear();
+        witnessed = StartWitnessed.NONE;
         found = HubCheckResults.NONE;
     }
 
     void onLogWentBack(String hub, long lostSeal) {
         lostSealsByHub.merge(hub, lostSeal, Math::max);
+    }
+
+    void onStartWitnessed(StartWitnessed news) {
+        witnessed = news.epoch() == newestDoubtfulEpoch ? news : witnessed;
     }
 
     /** Only the fleet says which hubs there are, since the topology may lack one. */
@@ -49,11 +57,16 @@ final class RestoredLogCheck {
                 || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
             return;
         }
-        verdict(inLog.uncheckedStarts(history, catalog), inLog.copyCheck(), followers, fleet.hubNames())
-                .ifPresent(verdict -> {
-                    long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestDoubtfulEpoch : 0;
-                    found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
-                });
+        List<Epoch> unchecked = inLog.uncheckedStarts(history, catalog);
+        if (!unchecked.isEmpty() && fleet.format() >= 9) {
+            boolean wentBack = witnessed.sealedBefore() > unchecked.getLast().sealedBefore()
+                    && witnessed.sealedBefore() < newestDoubtfulStartMillis;
+            found = found.with(new RestoredLogVerdict(0, wentBack ? witnessed.sealedBefore() : 0, witnessed));
+        }
+        verdict(unchecked, inLog.copyCheck(), followers, fleet.hubNames()).ifPresent(verdict -> {
+            long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestDoubtfulEpoch : 0;
+            found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
+        });
     }
 
     /** See {@link Uplink#checksOfLog}. */
@@ -77,18 +90,11 @@ final class RestoredLogCheck {
         }
         List<String> withoutSeal =
                 hubs.stream().filter(hub -> !lostSealsByHub.containsKey(hub)).toList();
-        // A site that has only lost power must go on while one hub is down.
-        boolean isChecked = !wentBack && unchecked.stream().allMatch(RestoredLogCheck::isReboot)
-                ? !followers.isEmpty()
-                : followers.containsAll(withoutSeal);
+
         // A hub that follows through the other one cannot say how far it had heard.
         long rejectsBefore = wentBack && !withoutSeal.isEmpty() ? newestDoubtfulStartMillis : lostSeal;
-        return isChecked
+        return followers.containsAll(withoutSeal)
                 ? Optional.of(new RestoredLogVerdict(unchecked.getLast().id(), rejectsBefore))
                 : Optional.empty();
-    }
-
-    private static boolean isReboot(Epoch start) {
-        return start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted();
     }
 }

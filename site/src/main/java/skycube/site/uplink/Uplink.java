@@ -314,6 +314,7 @@ public final class Uplink implements Endpoint {
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
             case FleetMessage.ToVoter(var request) -> control.onRequest(request, hubConnection::sendVote, now);
             case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(hubConnection.hub(), lostSeal);
+            case FrameMessage.StartWitnessed witnessed -> restoredLog.onStartWitnessed(witnessed);
             case SessionMessage.Refused(String reason) -> hubConnection.onRefused(reason, now);
             case Relayed(String site, FleetMessage.ToVoter(var request)) ->
                 control.onRequest(

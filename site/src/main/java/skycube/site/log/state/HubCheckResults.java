@@ -8,6 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
+import skycube.wire.FrameMessage.StartWitnessed;
 import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
 
@@ -16,7 +17,8 @@ import skycube.wire.LogHistory.Epoch;
  * node knows it, also after an election or a restart.
  *
  * <pre>
- * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom]      flags: 1, 2, 4 and 8 say which follow
+ * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom] [epoch:8 finalsEndBy sealedBefore]
+ * flags: 1, 2, 4, 8 and 16 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
@@ -81,13 +83,20 @@ public record HubCheckResults(
                 keptFrom.with(later.keptFrom));
     }
 
+    public HubCheckResults with(RestoredLogVerdict later) {
+        return with(new HubCheckResults(0, Optional.empty(), 0, later));
+    }
+
     void write(ByteWriter out) {
-        boolean hasCopyCheck = !copyCheck.equals(RestoredLogVerdict.NONE);
+        boolean hasCopyCheck = copyCheck.epoch() != 0 || copyCheck.rejectsBefore() != 0;
+        StartWitnessed witnessed = copyCheck.witnessed();
+        boolean isWitnessed = !witnessed.equals(StartWitnessed.NONE);
         out.varint(regionsKnownThrough)
                 .varint((schemaConflict.isPresent() ? 1 : 0)
                         | (checkedEpoch == 0 ? 0 : 2)
                         | (hasCopyCheck ? 4 : 0)
-                        | (keptFrom.isEmpty() ? 0 : 8));
+                        | (keptFrom.isEmpty() ? 0 : 8)
+                        | (isWitnessed ? 16 : 0));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
@@ -98,16 +107,20 @@ public record HubCheckResults(
         if (!keptFrom.isEmpty()) {
             keptFrom.write(out);
         }
+        if (isWitnessed) {
+            witnessed.write(out);
+        }
     }
 
     static HubCheckResults read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(16);
-        return new HubCheckResults(
+        int flags = in.below(32);
+        var read = new HubCheckResults(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
                 (flags & 2) == 0 ? 0 : in.fixed(),
                 (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
                 (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in));
+        return (flags & 16) == 0 ? read : read.with(new RestoredLogVerdict(0, 0, StartWitnessed.read(in)));
     }
 }

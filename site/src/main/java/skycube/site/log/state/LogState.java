@@ -309,16 +309,19 @@ public final class LogState {
     }
 
     private Optional<Refusal> refusalOfOldRecords(Batch batch) {
-        List<LogHistory.Epoch> unchecked = hubCheckResults.uncheckedStarts(history, catalog);
-        Optional<Refusal> refusal = hubCheckResults.copyCheck().refusalOf(batch, unchecked);
-        isPuttingOffRecords |= refusal.isPresent() && !unchecked.isEmpty();
+        Optional<Refusal> refusal = hubCheckResults.copyCheck().refusalOf(batch, putsOffBefore());
+        isPuttingOffRecords |= refusal.isPresent() && putsOffBefore() > 0;
         return refusal;
     }
 
     private void note(HubCheckResults hubChecks) {
+        long putOffBefore = putsOffBefore();
         hubCheckResults = hubCheckResults.with(hubChecks);
-        isPuttingOffRecords &=
-                !hubCheckResults.uncheckedStarts(history, catalog).isEmpty();
+        isPuttingOffRecords &= putsOffBefore() >= putOffBefore;
+    }
+
+    private long putsOffBefore() {
+        return hubCheckResults.copyCheck().putsOffBefore(hubCheckResults.uncheckedStarts(history, catalog));
     }
 
     private Optional<Outcome> recall(Submission submission) {
