@@ -11,6 +11,7 @@ import skycube.cube.Digest;
 import skycube.site.SiteLog.Attempt;
 import skycube.site.SiteLog.EqualBodies;
 import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
@@ -86,6 +87,9 @@ public final class UnsequencedRequest implements AutoCloseable {
         var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
         for (int round = 1; ; round++) {
             Outcome outcome = log.apply(submission.withAttempt(attempt)).join();
+            if (outcome instanceof Receipt) {
+                attempts.beforeAnswering(id);
+            }
             if (!(outcome instanceof EqualBodies(List<Long> earlier, long newestPosition))) {
                 return outcome;
             }

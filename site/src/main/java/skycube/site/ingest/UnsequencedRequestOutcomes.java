@@ -1,5 +1,7 @@
 package skycube.site.ingest;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,10 +17,10 @@ import skycube.site.SiteLog.Attempt;
 
 /**
  * Remembers how the requests of producers without a name have ended. Only the node that took a request knows whether it
- * sent a 200, so an attempt's id names that node, and the others ask it. A node that restarts forgets, and a request
+ * sent a 200, so an attempt's id names that node, and the others ask it. A node forgets when its machine reboots, and a request
  * that is not known to have failed counts as answered. Safe for any thread.
  */
-public final class UnsequencedRequestOutcomes {
+public final class UnsequencedRequestOutcomes implements Closeable {
     /** A little longer than a node waits for the log, so that a request which is still under way ends first. */
     public static final Duration PATIENCE = Duration.ofSeconds(6);
 
@@ -45,6 +47,7 @@ public final class UnsequencedRequestOutcomes {
     private final Map<String, Peer> peers;
     private final Executor afterPause;
     private final LongSupplier elapsedMillis;
+    private final UnansweredRequestFile unanswered;
 
     /**
      * @param syntax a digest of how its body was to be read. Equal bytes are other records under another mapping.
@@ -63,12 +66,22 @@ public final class UnsequencedRequestOutcomes {
      * @param afterPause runs the next try at a peer that could not be asked
      */
     public UnsequencedRequestOutcomes(
-            String node, Map<String, ? extends Peer> peers, LongSupplier elapsedMillis, Executor afterPause) {
+            String node,
+            Map<String, ? extends Peer> peers,
+            LongSupplier elapsedMillis,
+            Executor afterPause,
+            UnansweredRequestFile unanswered) {
+        this.unanswered = unanswered;
         this.afterPause = afterPause;
         this.node = node;
         this.peers = Map.copyOf(peers);
         this.elapsedMillis = elapsedMillis;
         nodes = Stream.concat(Stream.of(node), peers.keySet().stream()).sorted().toList();
+        long now = elapsedMillis.getAsLong();
+        unanswered
+                .takeEarlierRequests()
+                .forEach((id, syntax) ->
+                        requests.put(id, new Request(syntax, now, CompletableFuture.completedFuture(true))));
     }
 
     /**
@@ -106,9 +119,21 @@ public final class UnsequencedRequestOutcomes {
         requests.put(id, new Request(syntax, now, new CompletableFuture<>()));
         while (requests.size() > MAX_FAILURES
                 || now - requests.firstEntry().getValue().beganAt > Attempt.RETRY_WITHIN_MILLIS) {
+            unanswered.remove(requests.firstEntry().getKey());
             requests.pollFirstEntry().getValue().hasFailed.complete(false);
         }
+        unanswered.add(id, syntax);
         return id;
+    }
+
+    /** Call it before any byte of a 200 is written. If this process dies from now on, nobody knows how the request ended. */
+    synchronized void beforeAnswering(long id) {
+        unanswered.remove(id);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        unanswered.close();
     }
 
     void end(long id, boolean hasFailed) {
@@ -118,6 +143,9 @@ public final class UnsequencedRequestOutcomes {
     }
 
     private synchronized @Nullable Request note(long id, boolean hasFailed) {
+        if (hasFailed && requests.get(id) instanceof Request request) {
+            unanswered.add(id, request.syntax);
+        }
         return hasFailed ? requests.get(id) : requests.remove(id);
     }
 }

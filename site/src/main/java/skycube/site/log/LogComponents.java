@@ -9,7 +9,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
+import skycube.site.ingest.UnansweredRequestFile;
 import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.site.log.port.ConnectionPurpose;
 import skycube.site.log.port.LogPort;
@@ -27,6 +30,8 @@ import skycube.site.log.store.SegmentStore;
 
 /** The parts of a node's log that its jobs share, put together. Nothing runs until {@link ReplicatedLog} starts those jobs. */
 final class LogComponents {
+    private static final Logger LOG = LoggerFactory.getLogger(LogComponents.class);
+
     static final Duration TICK = Duration.ofMillis(100);
     static final Executor AFTER_TICK =
             CompletableFuture.delayedExecutor(TICK.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread);
@@ -69,11 +74,13 @@ final class LogComponents {
         peers = new Peers(config.others().stream()
                 .map(member -> new PeerNode(member.dialer(tls), fieldsDigest, deadlines, clock, environment::now))
                 .toList());
+        memoryMark = new SharedMemoryMark(environment.hints(), config.folder());
         attempts = new UnsequencedRequestOutcomes(
                 config.node(),
                 peers.all().stream().collect(Collectors.toMap(PeerNode::name, peer -> peer)),
                 () -> environment.now().elapsed(),
-                AFTER_TICK);
+                AFTER_TICK,
+                openUnansweredRequests(memoryMark));
 
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
@@ -87,7 +94,6 @@ final class LogComponents {
                     epochsBegun.release();
                 });
 
-        memoryMark = new SharedMemoryMark(environment.hints(), config.folder());
         copies = new RestoredFolderDetector(config.folder());
         if (copies.isCopy()) {
             segments.suspectAllAtNextLoad();
@@ -141,5 +147,14 @@ final class LogComponents {
                 .raft()
                 .map(raft -> deadlines.limit(raft.propose(entry), PROPOSAL_LIFE))
                 .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
+    }
+
+    private static UnansweredRequestFile openUnansweredRequests(SharedMemoryMark hint) {
+        try {
+            return UnansweredRequestFile.open(hint.requestsFile());
+        } catch (IOException e) {
+            LOG.warn("A retry without a producer's name may count twice if this node restarts: {}", e.toString());
+            return UnansweredRequestFile.none();
+        }
     }
 }

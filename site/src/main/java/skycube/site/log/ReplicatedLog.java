@@ -313,6 +313,7 @@ public final class ReplicatedLog implements SiteLog {
     @Override
     public void close() {
         try (parts.memoryMark;
+                parts.attempts;
                 parts.port) {
             loops.stop();
             parts.peers.all().forEach(PeerNode::close);

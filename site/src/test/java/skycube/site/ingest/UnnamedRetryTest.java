@@ -2,12 +2,15 @@ package skycube.site.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.site.ingest.NdjsonReaderTest.GOOD;
 import static skycube.site.ingest.NdjsonReaderTest.NOW;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,11 +19,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -38,7 +44,6 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.OutcomeCodec;
-import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.SignedEntry;
@@ -59,6 +64,16 @@ class UnnamedRetryTest {
     private String mapping = "";
     private final IngestService ingest =
             new IngestService(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
+
+    @TempDir
+    private Path sharedMemory;
+
+    @AfterEach
+    void stop() throws IOException {
+        for (UnsequencedRequestOutcomes node : attempts.values()) {
+            node.close();
+        }
+    }
 
     @BeforeEach
     void begin() {
@@ -152,26 +167,58 @@ class UnnamedRetryTest {
     }
 
     @Test
-    void inDoubtItIsSaved() {
+    void inDoubtItIsSaved() throws IOException {
         send("a", "edge", false);
         cutOffUntil = NOW + 7_000;
         send("b", "edge", true);
         assertThat(savedBatches()).isEqualTo(2);
 
         send("c", "other edge", false);
-        start("c");
+        reboot("c");
         send("c", "other edge", true);
         assertThat(savedBatches()).isEqualTo(4);
     }
 
     @Test
-    @KnownBug(value = "only the node that took a request knows how it ended", failsWith = "the saved batches")
     void aRetryCountsOnceAlthoughItsFirstNodeHasRestarted() {
         send("a", "edge", false);
         start("a");
         send("b", "edge", true);
 
         assertThat(savedBatches()).as("the saved batches").isEqualTo(1);
+    }
+
+    @Test
+    void alsoIfThatNodeWasKilledWhileItWaitedForTheLog() {
+        var killed = new IngestService(
+                Schema.CDN,
+                () -> SiteTime.exactly(clock),
+                batch -> append(batch).thenCompose(_ -> CompletableFuture.failedFuture(new IOException("killed"))),
+                Long.MAX_VALUE);
+        assertThatThrownBy(() -> take(killed, new UnsequencedRequest(attempts.get("a"), "edge", mapping, () -> false)))
+                .hasMessageContaining("killed");
+        start("a");
+        start("a");
+
+        send("a", "edge", true);
+
+        assertThat(savedBatches()).isEqualTo(1);
+    }
+
+    @Test
+    void anEqualBodyIsSavedIfTheNodeWasKilledWhileItWroteThe200() {
+        take(new UnsequencedRequest(attempts.get("a"), "edge", mapping, () -> false));
+        start("a");
+
+        send("a", "edge", true);
+
+        assertThat(savedBatches()).isEqualTo(2);
+    }
+
+    @Test
+    void aSecondProcessDoesNotTakeTheFirstOnesRequestsForFailed() {
+        assertThatThrownBy(() -> UnansweredRequestFile.open(sharedMemory.resolve("a")))
+                .hasMessageContaining("cannot lock");
     }
 
     @Test
@@ -246,10 +293,30 @@ class UnnamedRetryTest {
         Map<String, OtherNode> peers = NODES.stream()
                 .filter(other -> !other.equals(node))
                 .collect(Collectors.toMap(other -> other, OtherNode::new));
-        attempts.put(node, new UnsequencedRequestOutcomes(node, peers, () -> clock, next -> {
+        Executor afterPause = next -> {
             clock += 100;
             next.run();
-        }));
+        };
+        try {
+            if (attempts.containsKey(node)) {
+                attempts.get(node).close();
+            }
+            attempts.put(
+                    node,
+                    new UnsequencedRequestOutcomes(
+                            node,
+                            peers,
+                            () -> clock,
+                            afterPause,
+                            UnansweredRequestFile.open(sharedMemory.resolve(node))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void reboot(String node) throws IOException {
+        Files.delete(sharedMemory.resolve(node));
+        start(node);
     }
 
     private final class OtherNode implements UnsequencedRequestOutcomes.Peer {
@@ -291,6 +358,10 @@ class UnnamedRetryTest {
     }
 
     private Outcome take(UnsequencedRequest request) {
+        return take(ingest, request);
+    }
+
+    private static Outcome take(IngestService ingest, UnsequencedRequest request) {
         try {
             var body = new ByteArrayInputStream(GOOD.getBytes(UTF_8));
             return ingest.take(new IngestService.Request(

@@ -35,6 +35,7 @@ import skycube.cube.SharedMemoryFolder;
  */
 public final class SharedMemoryMark implements Closeable {
     private static final int VERSION = 2;
+    private static final String REQUESTS = "requests";
     private static final Logger LOG = LoggerFactory.getLogger(SharedMemoryMark.class);
 
     private record Content(long run, ProgressMark mark, String folder, Map<String, Long> incarnations) {}
@@ -54,6 +55,12 @@ public final class SharedMemoryMark implements Closeable {
         this.folder = folder.toAbsolutePath().normalize();
         this.file = home.resolve(
                 UUID.nameUUIDFromBytes(this.folder.toString().getBytes(UTF_8)).toString());
+    }
+
+    /** Where this folder's node lists its unanswered requests. That file is deleted with the hint, once the folder is gone. */
+    public Path requestsFile() throws IOException {
+        SharedMemoryFolder.requireOwn(home);
+        return Files.createDirectories(home.resolve(REQUESTS)).resolve(file.getFileName());
     }
 
     /** What the last run on this folder had shown, if that is known. */
@@ -139,6 +146,7 @@ public final class SharedMemoryMark implements Closeable {
             if (read(other)
                     .filter(content -> Files.notExists(Path.of(content.folder())))
                     .isPresent()) {
+                Files.deleteIfExists(home.resolve(REQUESTS).resolve(other.getFileName()));
                 Files.deleteIfExists(other);
             }
         }
