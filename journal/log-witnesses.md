@@ -48,3 +48,14 @@ Witnessing every seal would shorten that span, for twelve messages a minute on e
 Marks stay with their witnesses when the voters change. If a committee of six loses or gains members between two finals, its quorums share fewer witnesses until the next final renews the marks.
 
 The hubs still hold a rebooted site's finals until the other hub has checked its log. From four sites on the witnesses could replace that wait, but it also guards open answers.
+
+## Why memory snapshots cannot be mended
+
+Let a site confirm a record, and go back to snapshots from just before, with no hub in reach told of it. Every node then holds the same bytes as if the site had been paused, and the record had never come.
+`SnapshotOrPowerCutTest.snapshotsThatIncludeMemoryGiveWestTheSameBytesAsAStopOfTheProcesses` shows that for the hub. Any rule that marks or withholds the final does so after the pause too.
+
+| rule | what it would break |
+| --- | --- |
+| Another site witnesses each receipt, or a hub passes each old record | A site that is cut off could not save, or not take its backlog |
+| A final needs both hubs to have checked the log | One hub's loss would stop all finals |
+| A node takes a step of its clock for a restore | A pause of the machines gives the same step, and it comes only once the clock is set. Until then the site saves and seals |

@@ -17,6 +17,8 @@ It keeps those that a query which it knew still has: that one has lived all alon
 
 **Cost.** After a plain reboot during which such a query was added, those finals are copied once more.
 
-**What remains.** A hub that hears of the query from a site which has not heard of the write-off, before it hears any other node, does not know which windows were changed.
+**A second case.** A hub can hear of the query from a site that has not heard of the write-off. The simulator then showed the old final again. So such a query's inherited finals are now 503 until the hub has heard the other hub,
+or is sure of the fleet. Each write-off or loss that it learns of meanwhile deletes those that it has changed. From format 9 on, that state outlasts a restart.
+To inherit nothing would be simpler, but would delete the only copy if the other hub had been lost.
 
 **Test.** `InheritedFinalsTest`.

@@ -7,8 +7,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | After a write-off, a stream with `after` from the other hub named that site as missing again. One hub also gave 410 with `after` and 200 without it, for 30 s (history `write-off`, seed 7702) |
 | hubs | A write-off between a query's reads may give hubs of two releases different finals |
 | hubs | Going back to a region by restarting a hub may be ignored |
-| sites | A site's own answers by `region` lacked `final` while one hub was down, though it heard the other (`storm` 9102, `write-off` 7702) |
-| sites | An ordinary second cut within a minute also pins a site to its tunnel |
 | alerts | A hub that came back from a stop of 25 s revived, for up to 22 s, pages that the other had just ended. Pages also flap briefly in a backfill |
 | alerts | Rows of a UNION ALL with equal labels make one alert |
 | hubs | What remains of [old-disk-changes-final](old-disk-changes-final.md) and [held-seal-vouches-for-slow-hub](held-seal-vouches-for-slow-hub.md). One try each did not reproduce it |

@@ -34,7 +34,12 @@ The same test moved the `since` of a site that ran without ever having had a lin
 | --- | --- |
 | The site accepts a later `since` first | A site that has reported cannot be postponed, so none ever could. All finals would wait for a site whose opening is late |
 | A new site saves nothing until it has heard a hub | A site is promised to save while it is cut off |
-| The site books those records into its first window, as late ones | It would work, but moves records between sealed slices, which nothing in the log or the cube can do yet. Not built |
+| The site books those records into its first window, as late ones | Their receipts name the time at which they are booked. They would count in windows that do not hold that time, and so be wrong twice |
+| Those finals name the site as written off | So would the finals after every honest postponement, though a site is outside the windows before its `since` |
+
+No rule can keep all that is promised. Take three histories. In the first the site is not yet built, and is postponed. In the second it runs cut off, and is not postponed. In the third it runs cut off, and is postponed.
+The hubs cannot tell the third from the first, in which they must make finals without the site. The site cannot tell it from the second, in which it must give receipts. And a final never changes.
+So one of the first two options is the price of a fix. We pay neither, since the site keeps the records. It now logs an error that says how to export them (`EarlyRecordsReporterTest`).
 
 ## Noting is not accepting
 

@@ -20,11 +20,27 @@ a saved batch for which nobody got a 200.
 8 MB in each checkpoint. The log decides by that memory what it saves, so all three nodes must have the same rule. It therefore holds once
 folder format 9 is confirmed, and in a log that has no fleet yet.
 
+## A restart of the first node
+
+A review of the argument below found that it did not cover a node that restarts. That node had known, and only forgot.
+
+It now lists each such request in a file in shared memory, and strikes it out before it writes a 200. Whatever its next process finds there has failed. That includes a request that was still waiting
+for the log when the node was killed, as when all three nodes are. It costs two writes of 16 bytes for each request, and no sync. A lock keeps a second process from reading a list that is still in use.
+
+The data folder would not do. After a lost write or a restored backup, the list would name a request that has had its 200, and an honest equal batch would be dropped.
+
+Tests: `UnnamedRetryTest.aRetryCountsOnceAlthoughItsFirstNodeHasRestarted`, which was expected to fail, and the four after it.
+
 ## What cannot be mended
 
-A retry still counts twice if the node that took the first request was killed or stays silent, or if a 200 was sent and lost. In the last
-case the site sees exactly what it sees of two honest, equal batches, and must save both. In the first two, only that node knows which it
-was. To wait for it would stop a sender for as long as one node is down, and stock senders then drop their batches. The contract says that a
-body is saved in doubt.
+In each case the site must save the body, since it may be an honest equal batch.
+
+| case | why the site cannot know |
+| --- | --- |
+| The 200 was lost, or a proxy's client had given up | It sees just what it sees of two honest batches |
+| The first node is dead or silent, or has rebooted | It may have stopped just before it wrote the 200, or just after. A note to its peers before the 200 only moves that moment. To wait for it would stop a sender for as long as one node is down, and stock senders then drop their batches |
+| The sender builds its body anew | Nothing links the two. Equal lines in different bodies are common |
+| The retry comes from another address | It looks like another server's equal batch. Giving that the older receipt would keep the counts, but would put its batch before its own earlier ones, and no promise covers it |
+| 200,000 other bodies were saved since, or 16 equal ones under other mappings | The log does not learn which requests failed, so any bounded memory can forget one |
 
 **Tests.** `UnnamedRetryTest.aRetryCountsOnceAfterAnOutageOfHours`, and the one after it for format 8.

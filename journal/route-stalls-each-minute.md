@@ -18,3 +18,5 @@ while it is broken, so it still takes over once it is mended.
 **Cost.** A follower goes on copying the reports after such a route is mended.
 
 **Test.** `RouteSelectorTest.ifItStallsAgainItIsLeftUntilTheTunnelFails`.
+
+**A lead, settled.** An ordinary second cut within that minute also leaves the site on its tunnel. We keep that. Reports are as fresh there, and the same test shows that the direct route is back within a second of the tunnel's failure.

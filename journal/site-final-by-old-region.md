@@ -18,3 +18,5 @@ such an answer is exact and complete but not final.
 
 **Tests.** `RegionChangesTest.aHubThatIsInDoubtDoesNotTellASiteThatItHasTheWholeCatalog`, `HubLineTest`, and
 `SiteAnswersTest.anAnswerByRegionIsNotFinalWhileTheHubsCouldHaveMovedTheSite`.
+
+**A lead, settled.** Two records of clients' requests had such answers without `final` at a site that heard a hub. In both, the hubs were apart and another site was cut off, which is the cost named above. The manual had left that out.

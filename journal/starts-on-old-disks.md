@@ -64,8 +64,7 @@ reach gets the same bytes after either, so no rule at that hub can serve both. T
 
 ## What remains
 
-Snapshots that include memory leave no start to check. And disk snapshots pass if the one hub in reach was away while the lost history was
-written. Both take two or three old disks at once. To close the first, every old record would need a hub's word, and a site that is merely
-cut off must save.
+The exception for reboots [is gone after all](snapshot-books-behind-final.md). Snapshots that include memory leave no start to check, and
+[cannot be mended](log-witnesses.md#why-memory-snapshots-cannot-be-mended).
 
 **Tests.** `CopiedSiteTest`, and `DataLossTest.aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow`, which was expected to fail.

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.app.CommandFailure;
 import skycube.app.FormatVersionGuard;
 import skycube.app.Halt;
@@ -70,6 +72,8 @@ import skycube.wire.NodeInfoEndpoint;
  */
 final class SiteNode {
     /** Of the heap, the cube takes a quarter, requests a quarter, and the uplink and cursors an eighth each. */
+    private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
+
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private static final Duration PAUSE = Duration.ofMillis(50);
@@ -150,6 +154,8 @@ final class SiteNode {
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
         repeat("rehearsal", Duration.ofMillis(500), rehearser(uplinkParts)::poll);
+        var earlyRecords = new EarlyRecordsReporter(span -> log.records().slices(span), LOG::error);
+        repeat("early-records", Duration.ofSeconds(10), () -> earlyRecords.check(member().since()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());

@@ -22,6 +22,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.SiteLog;
+import skycube.testing.KnownBug;
 
 /** A site stops at second 45, with the window from second 30 final, and starts again at second 60. */
 @Execution(CONCURRENT)
@@ -287,6 +288,17 @@ class CopiedSiteTest {
         hubs.join("s1", "east", "west");
         assertNeverSaves(32);
         assertThat(saves(46)).isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            value = "it looks like a restart of the processes, after which a site must save while it is cut off",
+            failsWith = "a receipt")
+    void soIsASnapshotThatIncludesMemory() {
+        hubs.separate("s1", "east", "west");
+        startOn(backup);
+
+        assertNeverSaves(32);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
@@ -42,8 +43,8 @@ class SnapshotOrPowerCutTest {
         Past powerCut = past(false);
         Past restore = past(true);
 
-        Present afterPowerCut = present(powerCut);
-        Present afterRestore = present(restore);
+        Present afterPowerCut = present(powerCut, SimulatedLog::onCopiedFolders);
+        Present afterRestore = present(restore, SimulatedLog::onCopiedFolders);
 
         assertThat(contents(restore.westsDisk)).isEqualTo(contents(powerCut.westsDisk));
         assertThat(afterRestore.sentToWest).isNotEmpty().isEqualTo(afterPowerCut.sentToWest);
@@ -54,6 +55,16 @@ class SnapshotOrPowerCutTest {
             assertThat(present.live.isFinal()).isFalse();
             assertThat(present.live.sites()).singleElement().matches(Answer.Coverage::complete);
         }
+    }
+
+    /** Finals must go on at one hub after processes were merely stopped, so they go on after such snapshots too. */
+    @Test
+    void snapshotsThatIncludeMemoryGiveWestTheSameBytesAsAStopOfTheProcesses() {
+        Present afterStop = present(past(false), UnaryOperator.identity());
+        Present afterRestore = present(past(true), UnaryOperator.identity());
+
+        assertThat(afterRestore.sentToWest).isNotEmpty().isEqualTo(afterStop.sentToWest);
+        assertThat(afterStop.live.isFinal()).isTrue();
     }
 
     private static Past past(boolean isRestored) {
@@ -83,7 +94,7 @@ class SnapshotOrPowerCutTest {
     }
 
     /** A new world draws the same delays after either past, so only what the disks hold could make a difference. */
-    private static Present present(Past past) {
+    private static Present present(Past past, UnaryOperator<SimulatedLog> start) {
         World world = newWorld();
         SimulatedHub west = world.hubs().getLast();
         runUntil(world, 5);
@@ -97,7 +108,7 @@ class SnapshotOrPowerCutTest {
             }
         });
         for (int i = 0; i < past.logs.size(); i++) {
-            world.sites().get(i).replaceLog(past.logs.get(i).onCopiedFolders());
+            world.sites().get(i).replaceLog(start.apply(past.logs.get(i)));
             world.sites().get(i).nodes().forEach(SimulatedNode::start);
         }
         west.replaceDisk(past.westsDisk.afterCrash(new SplittableRandom(1)));

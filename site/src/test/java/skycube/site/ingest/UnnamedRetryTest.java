@@ -44,6 +44,7 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.OutcomeCodec;
+import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.SignedEntry;
@@ -183,6 +184,17 @@ class UnnamedRetryTest {
     void aRetryCountsOnceAlthoughItsFirstNodeHasRestarted() {
         send("a", "edge", false);
         start("a");
+        send("b", "edge", true);
+
+        assertThat(savedBatches()).as("the saved batches").isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(value = "only the node that took a request knows how it ended", failsWith = "the saved batches")
+    void alsoIfThatNodeStaysAway() {
+        send("a", "edge", false);
+        cutOffUntil = Long.MAX_VALUE;
+
         send("b", "edge", true);
 
         assertThat(savedBatches()).as("the saved batches").isEqualTo(1);
