@@ -374,6 +374,7 @@ Older entries use [older names of classes](class-names.md).
 - [stale-schema-erases-roll-up](stale-schema-erases-roll-up.md): an outdated file erased a dimension from the roll-up.
 - [unlisted-site-gives-receipts](unlisted-site-gives-receipts.md): a site that the fleet lacked confirmed records.
 - [hub-removal-waits-for-good](hub-removal-waits-for-good.md): a hub's removal and a write-off waited for each other.
+- [snapshot-books-behind-final](snapshot-books-behind-final.md): after disk snapshots, a site booked records behind a final.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
