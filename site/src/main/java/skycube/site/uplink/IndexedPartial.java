@@ -1,6 +1,8 @@
 package skycube.site.uplink;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import skycube.cube.Fold;
@@ -17,10 +19,16 @@ import skycube.wire.CountAboveBucket;
  * The index is made when it is first needed.
  */
 final class IndexedPartial {
+    /** Each percentile rule has one threshold, but that of a ranking moves. Beyond so many, all counts are made anew. */
+    private static final int MOST_THRESHOLDS = 8;
+
     private final ViewShape shape;
     private final PartialTotals partial;
     /** By distribution. */
     private final List<BucketLists> lists;
+
+    /** By group, the result of {@link #count} plus one, or 0 if it has not been asked for. Each report asks for them all. */
+    private final Map<CountAboveBucket, Totals> knownCounts = new LinkedHashMap<>();
 
     /** For each group, a linked list of its rows in one histogram. A link is a row plus one, so 0 ends a list. */
     private static final class BucketLists {
@@ -28,9 +36,7 @@ final class IndexedPartial {
         final Totals nextByBucket = new Totals(List.of(Fold.COUNT));
 
         void addNextBucketTo(int group) {
-            while (firstByGroup.size() <= group) {
-                firstByGroup.ensure(firstByGroup.size());
-            }
+            extendThrough(firstByGroup, group);
             int bucket = nextByBucket.ensure(nextByBucket.size());
             nextByBucket.set(bucket, 0, firstByGroup.get(group, 0));
             firstByGroup.set(group, 0, bucket + 1L);
@@ -62,11 +68,17 @@ final class IndexedPartial {
         return partial.memoryBytes()
                 + lists.stream()
                         .mapToLong(one -> one.firstByGroup.memoryBytes() + one.nextByBucket.memoryBytes())
-                        .sum();
+                        .sum()
+                + knownCounts.values().stream().mapToLong(Totals::memoryBytes).sum();
     }
 
     /** Merges the buckets of another partial's group into those of this one's group with the same key. */
     void mergeBuckets(int group, IndexedPartial other, int otherGroup) {
+        knownCounts.forEach((values, counts) -> {
+            if (isKnown(counts, group)) {
+                counts.merge(group, 0, other.countBuckets(otherGroup, values));
+            }
+        });
         for (int distribution = 0; distribution < lists.size(); distribution++) {
             BucketLists own = listsOf(distribution);
             KeyedTotals target = partial.histograms().get(distribution);
@@ -82,6 +94,11 @@ final class IndexedPartial {
 
     /** Adds that group's buckets to the target's histograms, and leaves them empty here. */
     void moveBuckets(int group, PartialTotals target) {
+        for (Totals counts : knownCounts.values()) {
+            if (isKnown(counts, group)) {
+                counts.set(group, 0, 1);
+            }
+        }
         for (int distribution = 0; distribution < lists.size(); distribution++) {
             KeyedTotals from = partial.histograms().get(distribution);
             KeyedTotals to = target.histograms().get(distribution);
@@ -94,7 +111,30 @@ final class IndexedPartial {
         }
     }
 
+    /** It reads a group's buckets only the first time. */
     long count(int group, CountAboveBucket values) {
+        if (knownCounts.size() == MOST_THRESHOLDS && !knownCounts.containsKey(values)) {
+            knownCounts.clear();
+        }
+        Totals counts = knownCounts.computeIfAbsent(values, _ -> new Totals(List.of(Fold.COUNT)));
+        if (!isKnown(counts, group)) {
+            extendThrough(counts, group);
+            counts.set(group, 0, countBuckets(group, values) + 1);
+        }
+        return counts.get(group, 0) - 1;
+    }
+
+    private static boolean isKnown(Totals counts, int group) {
+        return group < counts.size() && counts.get(group, 0) > 0;
+    }
+
+    private static void extendThrough(Totals table, int row) {
+        while (table.size() <= row) {
+            table.ensure(table.size());
+        }
+    }
+
+    private long countBuckets(int group, CountAboveBucket values) {
         KeyedTotals histogram = partial.histograms().get(values.distribution());
         int keyLength = groups().keys().length(group);
         long[] count = {0};
