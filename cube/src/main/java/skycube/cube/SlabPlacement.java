@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * SpillFiles.NoRoomException}. The table that wanted the slab is then half changed, and must be thrown away.
  */
 public final class SlabPlacement {
+    interface HeapUsage {
+        boolean isFullerThan(double share, long moreBytes);
+    }
+
     private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
     /** Below this, a mapping would cost more than it saves. */
     private static final long SMALL_BYTES = 1 << 18;
@@ -29,7 +33,8 @@ public final class SlabPlacement {
     /** With more in use, a slab that cannot spill is refused. The figure counts old garbage, so what is truly free is more. */
     private static final double FULL_SHARE = 2.0 / 3;
 
-    private static final SlabPlacement USUAL = new SlabPlacement(SlabPlacement::mapIfLarge);
+    private static final SlabPlacement USUAL =
+            new SlabPlacement(bytes -> mapIfLarge(bytes, SpillFiles.inUse(), SlabPlacement::isHeapFullerThan));
     private static final ScopedValue<SlabPlacement> CURRENT = ScopedValue.newInstance();
 
     private final LongFunction<@Nullable MemorySegment> mapper;
@@ -72,22 +77,24 @@ public final class SlabPlacement {
         return mapper.apply(bytes);
     }
 
-    private static @Nullable MemorySegment mapIfLarge(long bytes) {
+    static @Nullable MemorySegment mapIfLarge(long bytes, SpillFiles spill, HeapUsage heap) {
         if (bytes <= SMALL_BYTES) {
-            return bytes > TINY_BYTES && isHeapFullerThan(FULL_SHARE, 0)
-                    ? SpillFiles.inUse().mapIfEasy(bytes)
-                    : null;
+            return bytes > TINY_BYTES && heap.isFullerThan(FULL_SHARE, 0) ? spill.mapIfEasy(bytes) : null;
         }
-        if (bytes <= MAX_HEAP_BYTES && !isHeapFullerThan(TIGHT_SHARE, 0)) {
+        if (bytes <= MAX_HEAP_BYTES && !heap.isFullerThan(TIGHT_SHARE, 0)) {
+            return null;
+        }
+        // A full spill waits for a collection. A window's load makes hundreds of slabs, and would wait for each.
+        if (bytes <= MAX_ARRAY_BYTES && !spill.hasRoomFor(bytes) && !heap.isFullerThan(FULL_SHARE, bytes)) {
             return null;
         }
         try {
-            return SpillFiles.inUse().map(bytes);
+            return spill.map(bytes);
         } catch (SpillFiles.NoRoomException e) {
-            if (isHeapFullerThan(FULL_SHARE, bytes)) {
-                SpillFiles.inUse().collect(); // What fills it may be garbage.
+            if (heap.isFullerThan(FULL_SHARE, bytes)) {
+                spill.collect(); // What fills it may be garbage.
             }
-            if (bytes > MAX_ARRAY_BYTES || isHeapFullerThan(FULL_SHARE, bytes)) {
+            if (bytes > MAX_ARRAY_BYTES || heap.isFullerThan(FULL_SHARE, bytes)) {
                 throw e;
             }
             return null;

@@ -85,6 +85,11 @@ public final class SpillFiles {
         return 2 * mappedBytes.get() > spareBytes.getAsLong();
     }
 
+    /** Whether they fit without a collection. */
+    boolean hasRoomFor(long bytes) {
+        return bytes <= spareBytes.getAsLong();
+    }
+
     void collect() {
         collect.run();
     }
@@ -131,7 +136,7 @@ public final class SpillFiles {
 
     private @Nullable MemorySegment mapIfEasy(long bytes, Content content) {
         try {
-            return mappings.get() < MANY_MAPPINGS && bytes <= spareBytes.getAsLong() ? map(bytes, content) : null;
+            return mappings.get() < MANY_MAPPINGS && hasRoomFor(bytes) ? map(bytes, content) : null;
         } catch (NoRoomException _) {
             return null;
         }
@@ -143,11 +148,11 @@ public final class SpillFiles {
     }
 
     private MemorySegment map(long bytes, Content content) {
-        if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {
+        if (!hasRoomFor(bytes) && bytes <= capacityBytes()) {
             collect.run();
         }
         try {
-            if (bytes > spareBytes.getAsLong()) {
+            if (!hasRoomFor(bytes)) {
                 throw new IOException("the disk of " + folder + " is nearly full");
             }
             MemorySegment segment = mapNewFile(bytes, content);

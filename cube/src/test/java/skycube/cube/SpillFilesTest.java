@@ -8,6 +8,7 @@ import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,23 @@ class SpillFilesTest {
         mapAndDrop();
 
         assertThat(spill.map(MEGABYTE).byteSize()).isEqualTo(MEGABYTE);
+    }
+
+    @Test
+    void aSlabWaitsForACollectionOnlyIfTheHeapHasNoRoomEither() {
+        var collections = new AtomicInteger();
+        spill = new SpillFiles(
+                folder, () -> spill.isEmpty() || collections.get() > 0 ? MEGABYTE : 0, collections::incrementAndGet);
+        MemorySegment filling = spill.map(MEGABYTE);
+
+        assertThat(SlabPlacement.mapIfLarge(MEGABYTE, spill, (share, _) -> 0.6 > share))
+                .isNull();
+        assertThat(collections).hasValue(0);
+
+        assertThat(SlabPlacement.mapIfLarge(MEGABYTE, spill, (share, _) -> 0.7 > share))
+                .isNotNull();
+        assertThat(collections).hasValue(1);
+        Reference.reachabilityFence(filling);
     }
 
     @Test

@@ -46,7 +46,8 @@ final class WindowAskHandler {
         FOR_NONE
     }
 
-    private record Splitting(WindowOutbox outbox, CompletableFuture<List<RangeSplit>> splits) {}
+    private record Splitting(
+            WindowOutbox outbox, List<DistributionValueRange> ranges, CompletableFuture<List<RangeSplit>> splits) {}
 
     private final Cube cube;
     private final View view;
@@ -275,11 +276,20 @@ final class WindowAskHandler {
         outbox.onAsk(ask, now);
         if (outbox.isSealed()) {
             unchecked.add(outbox);
+            split(ask.ranges(), outbox);
         }
-        List<DistributionValueRange> ranges =
-                ask.ranges().stream().filter(range -> !range.isAll()).toList();
-        if (outbox.isSealed() && !ranges.isEmpty()) {
-            splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ranges)));
+    }
+
+    /** A hub repeats its ask every few seconds. If each began a split, slow ones would queue faster than they end. */
+    private void split(List<DistributionValueRange> asked, WindowOutbox outbox) {
+        var lacking = new LinkedHashSet<>(asked);
+        lacking.removeIf(DistributionValueRange::isAll);
+        splittings.stream()
+                .filter(one -> one.outbox() == outbox)
+                .forEach(one -> one.ranges().forEach(lacking::remove));
+        if (!lacking.isEmpty()) {
+            List<DistributionValueRange> ranges = List.copyOf(lacking);
+            splittings.add(new Splitting(outbox, ranges, cube.split(view, outbox.window(), ranges)));
         }
     }
 }

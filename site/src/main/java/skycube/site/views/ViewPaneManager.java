@@ -11,6 +11,8 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Span;
@@ -29,12 +31,17 @@ final class ViewPaneManager {
     /** A slice's pane is waited for until this much more has been sealed. */
     private static final long PATIENCE_MILLIS = 2 * Span.SLICE_MILLIS;
 
+    /** The disk counts as short for so long after panes had to give way. The spill frees and fills it by turns. */
+    private static final long SHORT_DISK_MILLIS = 60_000;
+
     private final PaneFileSet panes;
     private final RecordScanner scanner;
     private final Supplier<CommittedRecords> records;
     private final Supplier<StandingQueryViews> kept;
     private final Supplier<Optional<PaneCopySource>> leader;
     private final long scratchBytes;
+    private final LongSupplier elapsedMillis;
+    private volatile long diskShortUntil = Long.MIN_VALUE;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
     private final List<Object> sliceLocks =
@@ -59,6 +66,7 @@ final class ViewPaneManager {
         this.kept = kept;
         this.leader = leader;
         this.scratchBytes = parts.settings().scratchBytes();
+        this.elapsedMillis = parts.elapsedMillis();
     }
 
     PaneFileSet files() {
@@ -96,13 +104,21 @@ final class ViewPaneManager {
      * Recomputes a sealed slice for a view that lacks it, and in the same scan for every other kept view that will miss
      * it. Views that have the slice within a longer pane are skipped, unless the asking view has too, which shows that
      * short windows are being read.
+     *
+     * @param isReading whether a view is waiting for that slice now. On a short disk, the others' panes would be gone unread.
      */
-    void repair(SiteSpecializedView asker, long slice, LiveTotalsSnapshot snapshot) {
+    void repair(
+            SiteSpecializedView asker,
+            long slice,
+            LiveTotalsSnapshot snapshot,
+            Predicate<SiteSpecializedView> isReading) {
         Span span = PaneLength.SLICE.around(slice);
         synchronized (lockOf(slice)) {
             if (!unstored(Stream.of(asker), span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
+                boolean hasRoom = elapsedMillis.getAsLong() >= diskShortUntil;
                 Stream<SiteSpecializedView> others = lacking(kept.get().distinct(), span).stream()
+                        .filter(view -> hasRoom || isReading.test(view))
                         .filter(view -> sparesNone || !isInLongerPane(view, slice, snapshot));
                 compute(span, unstored(Stream.concat(Stream.of(asker), others), span), snapshot);
             }
@@ -166,6 +182,7 @@ final class ViewPaneManager {
     }
 
     void deleteOldest(long bytes) {
+        diskShortUntil = elapsedMillis.getAsLong() + SHORT_DISK_MILLIS;
         var oldest = new HashSet<PaneFileSet.Pane>();
         long left = bytes;
         for (var all = panes.index().all().iterator(); left > 0 && all.hasNext(); ) {

@@ -2,10 +2,14 @@ package skycube.site.views;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.DistributionValueRange;
@@ -63,6 +67,9 @@ final class WindowLoadRunner {
     private final Lanes splits;
     /** A view with expressions can take any time, so each has a lane of its own. */
     private final Map<ComputedColumnProjection, Lanes> projected = new WeakHashMap<>();
+
+    /** The loads and splits that have not ended, by their results. */
+    private final Map<CompletableFuture<?>, ViewReader.Ask> underWay = new ConcurrentHashMap<>();
 
     private final Executor executor;
     /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
@@ -159,6 +166,8 @@ final class WindowLoadRunner {
     }
 
     private void start(ViewReader.Ask ask, Lanes lanes, CompletableFuture<?> result, Runnable read) {
+        underWay.put(result, ask);
+        var _ = result.whenComplete((_, _) -> underWay.remove(result));
         // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
         var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
     }
@@ -174,6 +183,14 @@ final class WindowLoadRunner {
         });
     }
 
+    private Predicate<SiteSpecializedView> readersOf(long slice) {
+        Set<Long> ids = underWay.values().stream()
+                .filter(ask -> ask.span().contains(slice))
+                .map(ask -> ask.view().id())
+                .collect(Collectors.toSet());
+        return view -> ids.contains(view.id());
+    }
+
     /** A few slices at a time, so that a day of them takes turns with other loads. */
     private void repair(ViewReader.Ask ask, List<Long> gaps, BoundedTaskExecutor lane, Runnable then) {
         if (gaps.isEmpty() || ask.isAbandoned().getAsBoolean()) {
@@ -182,8 +199,8 @@ final class WindowLoadRunner {
         }
         int count = Math.min(threads, gaps.size());
         CompletableFuture.allOf(gaps.subList(0, count).stream()
-                        .map(slice ->
-                                CompletableFuture.runAsync(() -> panes.repair(ask.view(), slice, ask.snapshot()), lane))
+                        .map(slice -> CompletableFuture.runAsync(
+                                () -> panes.repair(ask.view(), slice, ask.snapshot(), readersOf(slice)), lane))
                         .toArray(CompletableFuture[]::new))
                 .whenCompleteAsync(
                         (_, failure) -> {

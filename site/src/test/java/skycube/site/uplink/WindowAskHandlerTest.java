@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.fail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
@@ -15,7 +18,9 @@ import skycube.cube.DistributionValueRange;
 import skycube.cube.Filter;
 import skycube.cube.GroupKey;
 import skycube.cube.Now;
+import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
+import skycube.cube.RangeSplit;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
@@ -139,6 +144,39 @@ class WindowAskHandlerTest {
         windows.poll(WindowAskHandler.Room.FOR_ANY, gone::add, now);
 
         assertThat(gone).containsExactly(window);
+    }
+
+    @Test
+    void anAskThatIsRepeatedWhileItsSplitRunsBeginsNoOther() {
+        var window = new Span(START, START + MINUTE);
+        var latency = new View.Distribution(Schema.CDN.column("latency_us").orElseThrow(), Filter.all());
+        var view = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of(latency));
+        var begun = new ArrayList<DistributionValueRange>();
+        var result = new CompletableFuture<List<RangeSplit>>();
+        var cube = new SealedCube(Map.of(window, PartialTotals.empty(view.shape()))) {
+            @Override
+            public CompletableFuture<List<RangeSplit>> split(View of, Span span, List<DistributionValueRange> ranges) {
+                begun.addAll(ranges);
+                return result;
+            }
+        };
+        var windows = new WindowAskHandler(cube, view, Schema.CDN);
+        Consumer<List<DistributionValueRange>> ask = ranges -> {
+            windows.onAsk(new Ask(view.id(), window, false, List.of(), List.of(), ranges), 0, SEALED, new Now(0, 0));
+            windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, new Now(0, 0));
+        };
+        var low = new DistributionValueRange(0, new GroupKey(new byte[0]), 0, 9);
+        var high = new DistributionValueRange(0, new GroupKey(new byte[0]), 10, 19);
+
+        ask.accept(List.of(low));
+        ask.accept(List.of(low));
+        ask.accept(List.of(low, high));
+        assertThat(begun).containsExactly(low, high);
+
+        result.completeExceptionally(new IOException("the disk has failed"));
+        windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, new Now(0, 0));
+        ask.accept(List.of(low));
+        assertThat(begun).as("one that has failed is begun again").containsExactly(low, high, low);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.DistributionValueRange;
@@ -109,6 +110,32 @@ class BadDiskTest {
         assertThat(rig.scannedSlices()).isEqualTo(scanned);
         rig.assertLoads(VIEW, SLICE);
         assertThat(rig.scannedSlices()).isEqualTo(scanned + 1);
+    }
+
+    @Test
+    void onAShortDiskAPaneIsComputedAgainOnlyForTheViewsThatAreReadingIt() {
+        var rig = new Rig(Rig.plain());
+        List<View> views = Stream.of("domain", "path", "status", "section")
+                .map(column -> Draws.speedBy(Filter.all(), column))
+                .toList();
+        rig.cube.keep(Set.copyOf(views));
+        rig.fillSlices(1, draws);
+        rig.cube.cut();
+        rig.cube.freeDisk(Long.MAX_VALUE);
+        long scanned = rig.scannedSlices();
+
+        var first = rig.cube.load(views.get(0), SLICE);
+        var second = rig.cube.load(views.get(1), SLICE);
+        rig.assertTotals(rig.await(first), views.get(0), SLICE, rig.position);
+        rig.assertTotals(rig.await(second), views.get(1), SLICE, rig.position);
+        assertThat(rig.scannedSlices()).as("the two share a scan").isEqualTo(scanned + 1);
+
+        rig.elapsedMillis += 60_000;
+        rig.assertLoads(views.get(2), SLICE);
+        rig.assertLoads(views.get(3), SLICE);
+        assertThat(rig.scannedSlices())
+                .as("with room again, one scan serves the rest")
+                .isEqualTo(scanned + 2);
     }
 
     @Test
