@@ -234,6 +234,11 @@ public final class KafkaSource implements AutoCloseable {
                 }
 
                 @Override
+                public boolean isCompacted() {
+                    return brokers.isKnownToBeCompacted(options.topic());
+                }
+
+                @Override
                 public void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
                     scanner.scan(partition, from, to, reader);
                 }

@@ -136,7 +136,8 @@ final class PartitionFeed {
     /** @param isDue whether a batch that is not full is to go too */
     void cutBatch(long batchBytes, boolean isDue) {
         if (request == null && obstacle == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
-            progress = progress.withBatchTo(buffer.endOfBatch(batchBytes));
+            long end = buffer.endOfBatch(batchBytes);
+            progress = progress.withBatchTo(end, buffer.countBefore(end));
         }
     }
 

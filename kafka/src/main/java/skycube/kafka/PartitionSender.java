@@ -1,5 +1,7 @@
 package skycube.kafka;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -9,7 +11,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.formats.Json;
+import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
+import skycube.formats.ParsedLine;
 import skycube.shipper.accounting.BodyWriter;
 import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
@@ -48,6 +53,8 @@ final class PartitionSender {
 
         /** See {@link RejectedTopic#wasSeenWith}. */
         boolean isKept(RejectedRecord record);
+
+        boolean isCompacted();
 
         void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader);
     }
@@ -176,10 +183,39 @@ final class PartitionSender {
             if (conflict.newest() != progress.batchEnd()) {
                 return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
             }
-            return isWhole
+            boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.isCompacted();
+            return isWhole && !wasCompacted
                     ? Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress))
-                    : new Outcome(after);
+                    : new Outcome(
+                            after,
+                            taken.records().size(),
+                            rejectedWithoutReceipt(progress, taken.records(), batch),
+                            null);
         }
+    }
+
+    /** For a saved batch whose receipt cannot be had again. Its records are judged here instead. */
+    private List<RejectedRecord> rejectedWithoutReceipt(
+            Progress progress, List<ConsumerRecord<byte[], byte[]>> records, Batch batch) {
+        LOG.error(
+                "The site has saved the offsets {} to {} of {}, but Kafka has since removed some of them. A record there that the site rejected only for its time is not kept",
+                progress.done(),
+                progress.batchEnd(),
+                producer);
+        ObjectNode receipt = Json.object().put("rejected_count", records.size());
+        ArrayNode rejectedLines = receipt.putArray("rejected_lines");
+        var headers = new PartitionHeaders(format, progress);
+        for (int number = 1; number <= records.size(); number++) {
+            if (headers.parse(records.get(number - 1)) instanceof ParsedLine.Request request
+                    && request.json().length <= LineBoundaries.BATCH_BYTES) {
+                var body = new BodyWriter();
+                body.add(request);
+                if (sender.wouldReject(body.compress())) {
+                    rejectedLines.addArray().add(number).add(number);
+                }
+            }
+        }
+        return rejectedAmong(progress, records, batch, new BatchVerdict.Receipt(receipt, true));
     }
 
     private Batch batchOf(

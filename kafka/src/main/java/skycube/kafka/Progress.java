@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far a partition has got. It is stored as the group's offset, with the metadata {@code skycube BATCH_END SITE}. The
- * topic's id, the epoch and each header follow that, each after a tab. Release 0.2.0 stored none of those three.
+ * topic's id, the epoch and each header follow that, each after a tab. Release 0.2.0 stored none of those three. A
+ * batch's number of records follows the epoch, after a space.
  *
  * @param done all records before this offset are saved, or are in the topic of rejected records
  * @param batchEnd the records from {@code done} to here are a batch that the site may have saved
  * @param site where they were sent, or {@link #UNREAD} or {@link #SET_BY_HAND}
  * @param epoch the leader epoch of the record before {@code done}, by which a broker tells whether it has lost that record
  * @param headers what {@link PartitionHeaders} knows of the lines before {@code done}
+ * @param batchRecords how many records the batch had when it was cut, or 0 if that is not known
  */
-record Progress(long done, long batchEnd, String site, int epoch, List<String> headers) {
+record Progress(long done, long batchEnd, String site, int epoch, List<String> headers, int batchRecords) {
     /** The group has only been given a place to start. */
     static final String UNREAD = "?";
 
@@ -29,8 +31,12 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
     /** A broker takes 4,096 characters of metadata by default. Longer headers are left out, and so searched for at the next start. */
     private static final int MAX_HEADER_CHARS = 3_900;
 
-    private static final Pattern METADATA =
-            Pattern.compile("skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?:\t(.+))?)?", Pattern.DOTALL);
+    private static final Pattern METADATA = Pattern.compile(
+            "skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?: (\\d{1,9}))?(?:\t(.+))?)?", Pattern.DOTALL);
+
+    Progress(long done, long batchEnd, String site, int epoch, List<String> headers) {
+        this(done, batchEnd, site, epoch, headers, 0);
+    }
 
     /** An offset into an earlier topic of the same name counts as none. */
     static Progress of(@Nullable OffsetAndMetadata stored, String topicId) {
@@ -49,7 +55,8 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
                 Long.parseLong(words.group(1)),
                 words.group(2),
                 words.group(4) instanceof String epoch ? Integer.parseInt(epoch) : NO_EPOCH,
-                words.group(5) instanceof String headers ? List.of(headers.split("\t", -1)) : List.of());
+                words.group(6) instanceof String headers ? List.of(headers.split("\t", -1)) : List.of(),
+                words.group(5) instanceof String count ? Integer.parseInt(count) : 0);
     }
 
     static Progress at(long offset, String site) {
@@ -59,7 +66,11 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
     OffsetAndMetadata toOffset(String topicId) {
         var metadata = new StringBuilder("skycube " + batchEnd + " " + site);
         if (isFromMember()) {
-            metadata.append('\t').append(topicId).append('\t').append(epoch);
+            metadata.append('\t')
+                    .append(topicId)
+                    .append('\t')
+                    .append(epoch)
+                    .append(batchRecords > 0 ? " " + batchRecords : "");
             String all = String.join("\t", headers);
             if (!all.isEmpty() && all.length() <= MAX_HEADER_CHARS) {
                 metadata.append('\t').append(all);
@@ -82,14 +93,18 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
     }
 
     Progress withBatchTo(long end) {
-        return new Progress(done, end, site, epoch, headers);
+        return withBatchTo(end, 0);
+    }
+
+    Progress withBatchTo(long end, int records) {
+        return new Progress(done, end, site, epoch, headers, records);
     }
 
     Progress withSite(String other) {
-        return new Progress(done, batchEnd, other, epoch, headers);
+        return new Progress(done, batchEnd, other, epoch, headers, batchRecords);
     }
 
     Progress withHeaders(List<String> others) {
-        return new Progress(done, batchEnd, site, epoch, others);
+        return new Progress(done, batchEnd, site, epoch, others, batchRecords);
     }
 }

@@ -59,6 +59,11 @@ final class RecordBuffer {
         return end;
     }
 
+    int countBefore(long offset) {
+        return (int)
+                records.stream().takeWhile(record -> record.offset() < offset).count();
+    }
+
     Taken takeBefore(long offset) {
         long bytesBefore = bytes;
         var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();

@@ -38,7 +38,7 @@ final class StopReasons {
         return ("the site has saved the offsets %d to %d of %s with other contents, so it is unknown which of them it rejected."
                         + " If the format or the release has changed, run the earlier one once more, and stop it with SIGTERM."
                         + " To give those rejected records up, set this partition's offset to %2$d with Kafka's own tools."
-                        + " If nothing has changed, Kafka has lost records. %4$s")
+                        + " Do that too if the topic is compacted. Otherwise, if nothing has changed, Kafka has lost records. %4$s")
                 .formatted(committed.done(), committed.batchEnd(), producer, AFTER_LOSS);
     }
 }

@@ -23,6 +23,7 @@ import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
+import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -223,6 +224,43 @@ class PartitionFeedTest {
         assertThat(new String(Zstd.decompress(batch.body()), UTF_8)).contains("skycube_unfit", "several lines");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsMisfitsAreKept(boolean isByRetention)
+            throws InterruptedException {
+        assertKeptAfterRemoval("junk", isByRetention);
+    }
+
+    @Test
+    void soAreItsRecordsWithBadValues() throws InterruptedException {
+        assertKeptAfterRemoval("{\"ts\":\"never\"}", true);
+    }
+
+    @Test
+    @KnownBug(value = "a site repeats a receipt only for the whole batch", failsWith = "kept")
+    void soIsOneWhoseTimeWasTooFarAheadThen() throws InterruptedException {
+        assertKeptAfterRemoval("{\"ts\":" + (FIRST_MILLIS + 3_600_000) + "}", true);
+    }
+
+    private void assertKeptAfterRemoval(String bad, boolean isByRetention) throws InterruptedException {
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        fetch(first, 0, 3);
+        first.cutBatch(Long.MAX_VALUE, true);
+        PartitionFeed second = resumed(Progress.of(first.progress().toOffset("id"), "id"));
+        if (isByRetention) {
+            second.onDeletedBefore(1);
+        }
+        second.onFetched(
+                List.of(recordAt(1), new ConsumerRecord<>("edge", 0, 2, null, bad.getBytes(UTF_8))),
+                new OffsetAndMetadata(3));
+        reply = new RetryingSender.Reply(409, "{\"newest_sequence\":3}", 0);
+
+        commitAndSend(second);
+
+        assertThat(second.progress().done()).isEqualTo(3);
+        assertThat(second.rejected()).map(RejectedRecord::origin).as("kept").containsExactly("edge-0@2");
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         var site = new RetryingSender.Destination() {
             @Override
@@ -232,6 +270,11 @@ class PartitionFeedTest {
                     return RECEIPT;
                 }
                 return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
+            }
+
+            @Override
+            public boolean wouldReject(byte[] body) {
+                return new String(Zstd.decompress(body), UTF_8).contains("never");
             }
 
             @Override
@@ -252,6 +295,11 @@ class PartitionFeedTest {
             @Override
             public boolean isKept(RejectedRecord record) {
                 return false;
+            }
+
+            @Override
+            public boolean isCompacted() {
+                return true;
             }
 
             @Override

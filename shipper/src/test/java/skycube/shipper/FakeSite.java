@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -50,7 +52,7 @@ final class FakeSite implements RetryingSender.Destination {
     private final Map<String, RetryingSender.Reply> receipts = new HashMap<>();
     private final Map<String, Long> givenBackAt = new HashMap<>();
     private final String name;
-    private final Map<String, byte[]> marks = new HashMap<>();
+    private final Set<String> marks = new HashSet<>();
     private final Map<String, Batch> newestByProducer = new HashMap<>();
 
     FakeSite(String name) {
@@ -68,10 +70,9 @@ final class FakeSite implements RetryingSender.Destination {
         }
         if (isMark) {
             if (batch.sequence() > 0) {
-                marks.putIfAbsent(batch.producer(), batch.body());
+                marks.add(batch.producer());
             }
-            boolean isKnown = marks.get(batch.producer()) instanceof byte[] body
-                    && (batch.sequence() == 0 || !Arrays.equals(body, batch.body()));
+            boolean isKnown = batch.sequence() == 0 && marks.contains(batch.producer());
             return new RetryingSender.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
         }
         Batch newest = newestByProducer.get(batch.producer());

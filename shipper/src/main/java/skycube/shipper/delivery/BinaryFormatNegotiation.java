@@ -37,6 +37,11 @@ public final class BinaryFormatNegotiation {
         }
     }
 
+    synchronized boolean isKnownToBeRefused(byte[] body) {
+        return !converter.equals(NONE)
+                && converter.convert(body, System.currentTimeMillis()).isEmpty();
+    }
+
     synchronized void withdraw() {
         stands = false;
     }

@@ -34,6 +34,11 @@ public final class RetryingSender {
             return new Reply(404, "", 0);
         }
 
+        /** See {@link RetryingSender#wouldReject}. */
+        default boolean wouldReject(byte[] body) {
+            return false;
+        }
+
         /** Whether this node's last reply named that one as the site's leader. */
         default boolean isLedBy(Destination other) {
             return false;
@@ -138,6 +143,11 @@ public final class RetryingSender {
         return new BatchVerdict.Receipt(reply.json(), reply.status() == 200);
     }
 
+    /** Judges a body of one record, of at most a batch's size, by the site's own parser and last schema. It sends nothing. */
+    public boolean wouldReject(byte[] body) {
+        return nodes.get(node).wouldReject(body);
+    }
+
     /** Asks by an empty batch that is meant for no site. */
     public String siteName() throws InterruptedException {
         if (deliver(new Batch("skycube", 0, Batch.NO_SITE, new byte[0])) instanceof BatchVerdict.OtherSite other) {
@@ -168,6 +178,13 @@ public final class RetryingSender {
     /** One try, after whose failure the next request goes to another node. */
     public Reply tryChangeLease(LeaseChange change) throws InterruptedException {
         return send("", to -> to.changeLease(change), 1).reply();
+    }
+
+    /** One try, after whose failure the next request goes to another node. */
+    Reply tryPost(Batch request) throws InterruptedException {
+        Reply reply = send("", to -> to.post(request), 1).reply();
+        nodes.forEach(Destination::abandon);
+        return reply;
     }
 
     /** One try at the node that answered last, for requests that may be repeated in any order. */

@@ -127,6 +127,11 @@ public final class SiteClient implements RetryingSender.Destination {
     }
 
     @Override
+    public boolean wouldReject(byte[] body) {
+        return negotiation.isKnownToBeRefused(body);
+    }
+
+    @Override
     public List<RetryingSender.Reply> postTogether(List<Batch> requests) throws InterruptedException {
         return awaitAll(requests.stream().map(this::send).toList());
     }
