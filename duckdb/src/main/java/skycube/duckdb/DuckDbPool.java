@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
 public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
+    /** The driver comes last, so that a child has opened all three before it removes its temporary folder. */
     private static final ChildClassPath CHILD_CODE =
-            new ChildClassPath(ChildMain.class, DuckDBDriver.class, JsonFactory.class);
+            new ChildClassPath(ChildMain.class, JsonFactory.class, DuckDBDriver.class);
 
     /**
      * @param children how many sessions may be open at once
