@@ -69,10 +69,10 @@ final class FakeSite implements RetryingSender.Destination {
             return new RetryingSender.Reply(421, "{\"site\": \"" + name + "\"}", 0);
         }
         if (isMark) {
+            boolean isKnown = batch.sequence() != 1 && marks.contains(batch.producer());
             if (batch.sequence() > 0) {
                 marks.add(batch.producer());
             }
-            boolean isKnown = batch.sequence() == 0 && marks.contains(batch.producer());
             return new RetryingSender.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
         }
         Batch newest = newestByProducer.get(batch.producer());

@@ -1,10 +1,6 @@
 package skycube.shipper.delivery;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.github.luben.zstd.Zstd;
-import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +27,9 @@ public final class FileFingerprintClient {
     /** The caller notes the answers after this many, so that a restart does not begin anew. */
     private static final int ROUNDS_OF_ASKING = 16;
 
+    /** The number of a request that sets a mark, and says whether it was set before. */
+    private static final long ASK_AND_SET = 2;
+
     private static final byte[] NO_RECORDS = Zstd.compress(new byte[] {'\n'});
 
     private final RetryingSender sender;
@@ -39,11 +37,7 @@ public final class FileFingerprintClient {
     /** The site lacked these marks when it was asked. */
     private final Set<Long> unclaimed = new HashSet<>();
 
-    /** Blank lines in a pattern of this process's own. The site refuses a second body under one name and number. */
-    private final byte[] claimBody = Zstd.compress((Long.toBinaryString(new SecureRandom().nextLong()) + "1")
-            .replace('0', ' ')
-            .replace('1', '\n')
-            .getBytes(US_ASCII));
+    private String askedSite = Batch.NO_SITE;
 
     /**
      * It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all
@@ -57,12 +51,13 @@ public final class FileFingerprintClient {
 
     /** Sets the marks at that site, or returns the other site that answered. */
     public Optional<BatchVerdict> set(List<Long> marks, String site) throws InterruptedException {
+        marks.forEach(unclaimed::remove);
         var left = new LinkedHashSet<>(marks);
         while (!left.isEmpty()) {
             if (sender.deliver(request(left.removeFirst(), 1, site)) instanceof BatchVerdict.OtherSite other) {
                 return Optional.of(other);
             }
-            tryTogether(left, mark -> request(mark, 1, site)).forEach((mark, reply) -> {
+            tryTogether(left, 1, site).forEach((mark, reply) -> {
                 if (reply.hasReceipt()) {
                     left.remove(mark);
                 }
@@ -91,14 +86,14 @@ public final class FileFingerprintClient {
             } catch (RetryingSender.SequenceConflict _) {
                 isKnown.put(first, true);
             }
-            String asked = site;
-            tryTogether(left, mark -> request(mark, 0, asked)).forEach((mark, reply) -> {
+            tryTogether(left, 0, site).forEach((mark, reply) -> {
                 if (reply.hasReceipt() || reply.status() == 409) {
                     isKnown.put(mark, !reply.hasReceipt());
                     left.remove(mark);
                 }
             });
         }
+        askedSite = site;
         isKnown.keySet().stream()
                 .filter(mark -> !isKnown.getOrDefault(mark, true))
                 .forEach(unclaimed::add);
@@ -109,37 +104,32 @@ public final class FileFingerprintClient {
         return marks.stream().anyMatch(unclaimed::contains);
     }
 
-    /** Returns those of the marks that another shipper has claimed since the site was asked. The site then has them. */
+    /**
+     * Sets the marks that the site lacked when it was asked, and returns those that another shipper has set since. A repeated
+     * request would meet its own mark, so each gets one try. If that fails, {@link #set} sees to the mark.
+     */
     public List<Long> claim(List<Long> marks) throws InterruptedException {
-        String site = sender.siteName();
-        LongFunction<Batch> claim = mark -> new Batch(nameOf(~mark), 1, site, claimBody);
+        String site = askedSite;
         var left = new LinkedHashSet<>(marks);
         left.retainAll(unclaimed);
-        var lost = new ArrayList<Long>();
+        unclaimed.removeAll(left);
+        var replies = new HashMap<Long, RetryingSender.Reply>();
         while (!left.isEmpty()) {
             long first = left.removeFirst();
-            try {
-                sender.deliver(claim.apply(first));
-            } catch (RetryingSender.SequenceConflict _) {
-                lost.add(first);
-            }
-            tryTogether(left, claim).forEach((mark, reply) -> {
-                if (reply.hasReceipt()) {
-                    left.remove(mark);
-                }
-            });
+            replies.put(first, sender.tryPost(request(first, ASK_AND_SET, site)));
+            replies.putAll(tryTogether(left, ASK_AND_SET, site));
+            left.removeAll(replies.keySet());
         }
-        var _ = set(lost, site);
-        marks.forEach(unclaimed::remove);
-        return lost;
+        replies.values().removeIf(reply -> reply.status() != 409);
+        return replies.keySet().stream().sorted().toList();
     }
 
     /** Each request waits for a commit of the site's log, so thousands of them would take minutes one by one. */
-    private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, LongFunction<Batch> requests)
+    private Map<Long, RetryingSender.Reply> tryTogether(Collection<Long> marks, long sequence, String site)
             throws InterruptedException {
         List<Long> some = marks.stream().limit(together).toList();
-        List<RetryingSender.Reply> replies =
-                sender.tryTogether(some.stream().map(requests::apply).toList());
+        List<RetryingSender.Reply> replies = sender.tryTogether(
+                some.stream().map(mark -> request(mark, sequence, site)).toList());
         if (replies.stream().anyMatch(RetryingSender.Reply::mayPass)) {
             together = Math.ceilDiv(together, 2);
         } else if (replies.size() == together) {
@@ -149,10 +139,6 @@ public final class FileFingerprintClient {
     }
 
     private static Batch request(long mark, long sequence, String site) {
-        return new Batch(nameOf(mark), sequence, site, NO_RECORDS);
-    }
-
-    private static String nameOf(long mark) {
-        return PREFIX + HexFormat.of().toHexDigits(mark);
+        return new Batch(PREFIX + HexFormat.of().toHexDigits(mark), sequence, site, NO_RECORDS);
     }
 }
