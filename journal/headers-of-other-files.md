@@ -9,8 +9,6 @@
 That was not enough. In an upgrade under load and faults, 2,912 lines of an old backlog were read by the header of a file that began after the upgrade. Such a part now takes its own file's header, which its marks identify.
 Lines that 0.2.0 had kept have no marks, and get the log's newest header, as they did then.
 
-**What remains.** A second test found two more cases, which 0.2.0 has too. No fix was tried.
-An old backlog whose file went to `olddir` just before the upgrade is sent before that file is found: 110 of 190 lines were kept as bad. Searching first should mend that.
-Lines that were kept while `skip = #` hid their header are stored as having none.
+A second test found [more cases](stored-lines-miss-header.md), and this fix was replaced.
 
 **Test.** `FieldsHeaderTest.aNewerFilesHeaderDoesNotNameTheColumnsOfAnOlderOne`, and `ReleasedStateTest`.

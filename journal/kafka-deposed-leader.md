@@ -14,6 +14,9 @@ With a wait of 20 s and that check, the finals were 300, six times 0 and 5,400, 
 
 **Fix.** `LeaderCheck` lets an end count only then. Kafka's public clients cannot be told which broker to ask, so `ReplicaPoller` uses `NetworkClient`, whose interface may change with Kafka's version. Every test with a real broker goes through it.
 
+A later look at all of `Admin` in Kafka 4.4 found no public way to the same proof. `describeProducers` and `describeFeatures` can name a broker, but tell neither a leader's epoch nor an offset at which the log ends.
+`describeLogDirs` tells sizes in bytes, and needs a right on the cluster. So `ReplicaPoller` stays.
+
 **Cost.** One more connection to each broker, and one request a second. A dead follower holds the lease until Kafka drops it from the replicas in sync. An unclean election is still not noticed this way.
 
 **Test.** `LeaderCheckTest`.

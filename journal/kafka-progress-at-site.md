@@ -20,7 +20,7 @@ A member that was paused sees the same when its successor has overtaken it. Henc
 The epoch is there too, and not in Kafka's own field, because a consumer that reads too high an epoch from there ignores its brokers' metadata.
 
 **The cost.** Each batch takes two more small requests to the site, and each commit one question to a broker. The rate was not measured again. Release 0.2.0 refuses an offset that this one left with a batch under way.
-A site of 0.2.0 does not tell the numbers, so a deleted group is then treated as before.
+A site of 0.2.0 does not tell the numbers, so a member [searches for the last batch](kafka-old-group-deleted.md).
 
 **A first version** had one number, which was odd while a batch was under way. A successor then cut that batch anew, so the dead member's could still land beside it.
 

@@ -13,4 +13,4 @@ A file has one writer, so its times are in order. A partition has many, and ther
 | Only ends that were seen | Right, but after a stop of ten minutes a slow catch-up would outlast `producer_wait`, and the whole backlog would be late |
 | **Ends, and the records' times only once the lease is behind by two thirds of `producer_wait`** | Chosen. It guesses only where waiting would soon make all records late |
 
-**The cost.** After a short stop, a Kafka backlog's finals come together at its end. After a long one, a server whose clock is ahead and that fills whole batches can still move totals.
+**The cost.** After a short stop, a Kafka backlog's finals come together at its end. After a long one, a wrong clock could still move totals, so the guess [went to a second lease](kafka-wrong-clock-in-backlog.md).

@@ -22,3 +22,16 @@ checkpoint holds a little more for each file. Speed was not measured; the new se
 
 **Still open.** What leaves no trace, such as a file that came and went while the shipper was stopped. Two histories then leave the same
 bytes on disk, so no shipper can tell them apart. It is in the README's known issues.
+
+## The remaining cases, one by one
+
+| case | verdict |
+| --- | --- |
+| A piece of a compressed file is read before that file | Mended. The archive that began last before the piece is searched, which may cost one more pass over it. `EasilyDoubledLinesTest.aPieceOfTheUnreadPartOfACompressedFileIsRefused` fails without that |
+| Two shippers start together | [Mended](two-shippers-start-together.md) |
+| Both begin on an empty log | Two machines whose first lines are the same health checks send the same bytes. Refusing would stop such a fleet |
+| Lines of a file that is deleted or moved away during a stop | The folder is the same with and without those lines. Refusing would follow every ordinary deletion, and bring no line back |
+| A lost state at another site, or after 50,000 files | The shipper and the site have just what they have at an honest first start |
+| Another log that is named like a rotated file, and was idle or absent | A file that was rotated during the stop has the same name, times and lines |
+| A few lines from a log's ends, or of its last 10 s, are copied | A server that gets equal requests writes the same bytes |
+| A file matches every sampled line of one that is gone | If all its lines match, it is a copy by every sign. If only unsampled ones differ, a hash of the whole text would tell. That needs a new state format and a full read after each rotation, and was not tried |

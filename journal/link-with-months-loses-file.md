@@ -1,0 +1,11 @@
+# A link to files with the names of months lost one
+
+**Found** by an independent test of the shipper: of `30-Jan`, `31-Jan` and `01-Feb`, the middle one was never sent.
+
+**Cause.** Names counted as one log's only if they differed in their digits alone. The same silence met weekdays, other languages, `DD-MM-YY` dates that rise as written, rotated files with months, and numbers that start over once the last known target is compressed or gone.
+
+**Fix.** English months are numbers. Where names tell no order, the shipper asks about each file that has what both targets' names share, and that lived between them. Taking those without asking could send another log twice.
+
+**Cost.** A link that is pointed at a quite different file during a stop can bring one question about a neighbour.
+
+**Tests.** Ten cases of `EasilyMissedLinesTest`, which all fail without the fix.

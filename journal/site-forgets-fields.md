@@ -1,0 +1,14 @@
+# A posted batch without its `#Fields` line was misread
+
+**Found** by an independent test of the formats. The second batch of a CloudFront file with 33 reordered columns was saved with 70 bytes for 50,000.
+
+**Cause.** Each request is read by itself, and its lines fitted the format's own names.
+
+| option | verdict |
+| --- | --- |
+| Apply the sender's last header | An agent may follow several files, so it could swap values too |
+| Require a header in every batch | It would reject all ordinary CloudFront lines of agents, which drop what gets a 400 |
+| **Reject batches without a header from a sender that has sent a contradicting one** | Chosen |
+| Keep that list in the site's log | It would cover other nodes and restarts. It needs a new format, and was not tried |
+
+**Tests.** `LineSyntaxTest.aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNames`. `norAtAnotherNode` is expected to fail.
