@@ -12,3 +12,4 @@ The first independent tests left these leads. Those that led to a bug have files
 | A new `--group` leaves the old leases | They delay finals, and the manual's steps end them |
 | Compacted topics | [Two](kafka-thinned-batch.md) [bugs](kafka-rejected-topic-compacted.md) |
 | The console with written-off sites, lost and expired records, nulls, and a hub's restart | [Each has a test in a browser](console-shows-part-as-whole.md) |
+| `GET http://a.example?x=1` gave the domain `a.example?x=1` | A dry run now calls that line ambiguous, so it is kept |

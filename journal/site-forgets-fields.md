@@ -8,7 +8,9 @@
 | --- | --- |
 | Apply the sender's last header | An agent may follow several files, so it could swap values too |
 | Require a header in every batch | It would reject all ordinary CloudFront lines of agents, which drop what gets a 400 |
-| **Reject batches without a header from a sender that has sent a contradicting one** | Chosen |
-| Keep that list in the site's log | It would cover other nodes and restarts. It needs a new format, and was not tried |
+| Reject batches without a header from a sender that has sent this node a contradicting one | The first fix. It missed other nodes and restarts |
+| **The same, by a mark in the site's log** | Chosen. The log keeps the shipper's marks already, so no format changes |
 
-**Tests.** `LineSyntaxTest.aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNames`. `norAtAnotherNode` is expected to fail.
+**Cost.** Each request with `format=cloudfront` waits for one more commit. A sender that goes back to the usual order needs a new name, or a header in each batch, for 8 days.
+
+**Test.** `LineSyntaxTest.aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNamesAtAnyNode`.

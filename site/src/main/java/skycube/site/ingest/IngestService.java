@@ -9,7 +9,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Schema;
+import skycube.formats.LineFormat;
 import skycube.site.LeaseRequest;
+import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
@@ -70,7 +72,6 @@ public final class IngestService {
     private final Function<Submission, CompletableFuture<Outcome>> log;
     private final RequestMemoryBudget memoryBudget;
     private final LineReaderPool readers = new LineReaderPool();
-    private final ReorderingSenders reordering = new ReorderingSenders();
     private final RejectedLines rejectedLines = new RejectedLines();
     private final LongAdder decodedBytes = new LongAdder();
     private final LongAdder savedRecords = new LongAdder();
@@ -105,11 +106,24 @@ public final class IngestService {
     public Outcome take(Request request) throws BodyException {
         try (var share = memoryBudget.new Share()) {
             share.growFor(0);
-            var body = new RequestBody(request, share, readers, reordering);
+            LineFormat mapping = request.syntax().mapping();
+            if (mapping != null && !mapping.headers().isEmpty()) {
+                Outcome mark = reordering().askFor(request.source());
+                if (mayPass(mark)) {
+                    return mark;
+                }
+                mapping = mark instanceof Conflict ? mapping.withUnknownColumns() : mapping;
+            }
+            var body = new RequestBody(request, mapping, share, readers);
             for (int parses = 1; ; parses++) {
                 SiteTime now = clock.get();
                 Schema schema = siteSchema.get();
                 ParsedBody parsed = body.parse(schema, now);
+                if (body.contradictsOwnNames()
+                        && reordering().add(request.source()) instanceof Refusal refusal
+                        && mayPass(refusal)) {
+                    return refusal;
+                }
                 Outcome outcome = save(request, submissionOf(request, parsed, body.hash(), schema, now), body.hash());
                 if (!outcome.equals(Refusal.OUTDATED) || parses == MAX_PARSES) {
                     decodedBytes.add(body.decodedLength());
@@ -135,6 +149,15 @@ public final class IngestService {
                 lateRecords.sum(),
                 uncountedRecords.sum(),
                 memoryBudget.heldBytes());
+    }
+
+    private ReorderingSenders reordering() {
+        return new ReorderingSenders(log, siteSchema, clock.get().millis());
+    }
+
+    /** A site that is out of service still recognises a batch that it has saved. */
+    private static boolean mayPass(Outcome outcome) {
+        return outcome instanceof Refusal refusal && refusal.trouble().isPassing();
     }
 
     /** A body without a good line will be mended and sent again, so it says nothing of how far its producer has sent. */

@@ -1,33 +1,41 @@
 package skycube.site.ingest;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import skycube.formats.LineFormat;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Digest;
+import skycube.cube.Schema;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.ParseContext;
+import skycube.site.SiteLog.Sender;
+import skycube.site.SiteLog.Submission;
+import skycube.site.SiteSchema;
 
 /**
- * Remembers whose last {@code #Fields} line had as many columns as the format's own names, and differed from those. Such a sender's
- * lines are rejected unless their batch has a header. Only this node knows, and only while it runs. Safe for any thread.
+ * Marks, in the site's log, each sender of a {@code #Fields} line that has as many columns as the format's own names, and differs
+ * from those. While the site keeps that mark, the sender's lines are rejected unless their batch has a header.
  */
-final class ReorderingSenders {
-    /** Beyond this many, the oldest is forgotten. */
-    private static final int MAX_SENDERS = 10_000;
-
-    private final SequencedSet<String> senders = new LinkedHashSet<>();
-
-    /** A reader for one of that sender's bodies. */
-    synchronized LineFormat readerFor(String sender, LineFormat format) {
-        return senders.contains(sender) ? format.withUnknownColumns() : format.fresh();
+record ReorderingSenders(Function<Submission, CompletableFuture<Outcome>> log, SiteSchema siteSchema, long nowMillis) {
+    /** It is a conflict if the sender has the mark, and a receipt if not. */
+    Outcome askFor(String sender) {
+        return submit(sender, 0);
     }
 
-    /** Takes that reader back if the body had a header. */
-    synchronized void learnFrom(String sender, LineFormat reader) {
-        if (reader.contradictsOwnNames()) {
-            senders.addLast(sender);
-        } else {
-            senders.remove(sender);
-        }
-        if (senders.size() > MAX_SENDERS) {
-            senders.removeFirst();
-        }
+    Outcome add(String sender) {
+        return submit(sender, 1);
+    }
+
+    private Outcome submit(String sender, long sequence) {
+        String name = Sender.MARK_PREFIX + "fields-" + HexFormat.of().toHexDigits(Digest.of(sender));
+        Schema schema = siteSchema.get();
+        return log.apply(new Submission(
+                        new Sender(name, sequence, 0),
+                        new BatchBuilder(schema).build(),
+                        List.of(),
+                        0,
+                        new ParseContext(nowMillis, 0, siteSchema.fieldsGainedIn(schema))))
+                .join();
     }
 }

@@ -15,7 +15,6 @@ final class RequestBody {
     private final IngestService.Request request;
     private final RequestMemoryBudget.Share share;
     private final LineReaderPool readers;
-    private final ReorderingSenders reordering;
 
     /** It reads no line itself, so that each parse begins with the same headers. */
     private final @Nullable LineFormat mapping;
@@ -24,16 +23,15 @@ final class RequestBody {
     private Format format;
     private long hash;
     private long length;
+    private boolean contradictsOwnNames;
 
+    /** @param mapping it replaces that of the request's syntax */
     RequestBody(
             IngestService.Request request,
+            @Nullable LineFormat mapping,
             RequestMemoryBudget.Share share,
-            LineReaderPool readers,
-            ReorderingSenders reordering) {
-        this.reordering = reordering;
-        mapping = request.syntax().mapping() instanceof LineFormat named
-                ? reordering.readerFor(request.source(), named)
-                : null;
+            LineReaderPool readers) {
+        this.mapping = mapping;
         this.request = request;
         this.share = share;
         this.readers = readers;
@@ -43,6 +41,11 @@ final class RequestBody {
     /** It tells a retry from another batch. Like the length, it is known once the body has been parsed. */
     long hash() {
         return hash;
+    }
+
+    /** See {@link LineFormat#contradictsOwnNames}. */
+    boolean contradictsOwnNames() {
+        return contradictsOwnNames;
     }
 
     long decodedLength() {
@@ -103,9 +106,7 @@ final class RequestBody {
         LineFormat reader = mapping == null ? null : mapping.after(mapping.headers());
         var syntax = new LineSyntax(request.syntax().isLoose(), reader);
         ParsedBody parsed = readers.read(format.toLines(body, syntax, schema, share), syntax, schema, now);
-        if (mapping != null && reader != null && !reader.headers().equals(mapping.headers())) {
-            reordering.learnFrom(request.source(), reader);
-        }
+        contradictsOwnNames = reader != null && reader.contradictsOwnNames();
         if (syntax.mapping() != null || format.maxBytes() > DecodedBody.MAX_BYTES) {
             // Its records can be larger than a body of strict lines, which is what the log has room for.
             DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, parsed.batch().memoryBytes());

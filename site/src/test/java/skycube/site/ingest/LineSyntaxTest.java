@@ -19,7 +19,6 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteTime;
-import skycube.testing.KnownBug;
 
 /** What log agents send gives the same records as the clean form. */
 class LineSyntaxTest {
@@ -180,17 +179,7 @@ class LineSyntaxTest {
     }
 
     @Test
-    void aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNames() throws Exception {
-        assertNotMisread(true);
-    }
-
-    @Test
-    @KnownBug(value = "only the node that took a header knows of it", failsWith = "misread")
-    void norAtAnotherNode() throws Exception {
-        assertNotMisread(false);
-    }
-
-    private static void assertNotMisread(boolean isAtSameNode) throws BodyException {
+    void aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNamesAtAnyNode() throws Exception {
         String header =
                 "#Fields: date time a cs-bytes sc-bytes x-host-header cs-uri-stem b sc-status" + " c".repeat(24);
         String line = "2027-01-04\t17:00:05\t-\t70\t512\ta.b\t/x\t-\t200" + "\t-".repeat(24);
@@ -198,14 +187,10 @@ class LineSyntaxTest {
         IngestService first = nodeThatAddsTo(submitted);
 
         post(first, Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), header + "\n" + line);
-        post(
-                isAtSameNode ? first : nodeThatAddsTo(submitted),
-                Format.NDJSON,
-                LineSyntax.of("cloudfront", "", SCHEMA),
-                line);
+        post(nodeThatAddsTo(submitted), Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), line);
 
-        assertThat(submitted.getFirst().batch().size()).isOne();
-        assertThat(submitted.getLast().batch().size()).as("misread").isZero();
+        assertThat(submitted).filteredOn(each -> each.batch().size() > 0).hasSize(1);
+        assertThat(submitted.getLast().rejected().getFirst().error()).contains("#Fields");
     }
 
     private static String carried(String line) {
@@ -240,6 +225,13 @@ class LineSyntaxTest {
                 SCHEMA,
                 () -> SiteTime.exactly(NOW),
                 submission -> {
+                    if (submission.sender() instanceof SiteLog.Sender asker
+                            && asker.sequence() == 0
+                            && submitted.stream()
+                                    .anyMatch(earlier ->
+                                            new SiteLog.Sender(asker.producer(), 1, 0).equals(earlier.sender()))) {
+                        return completedFuture(new SiteLog.Conflict(1));
+                    }
                     submitted.add(submission);
                     return completedFuture(new SiteLog.Receipt(1, 1, 0, 0, List.of(), 0));
                 },
