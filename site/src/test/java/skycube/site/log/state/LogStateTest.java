@@ -88,6 +88,13 @@ class LogStateTest {
     }
 
     @Test
+    void onlyTheFirstWhoClaimsAMarkGetsIt() {
+        assertThat(mark("a", 2)).isInstanceOf(Receipt.class);
+        assertThat(mark("a", 2)).isInstanceOf(Conflict.class);
+        assertThat(mark("a", 1)).isInstanceOf(Receipt.class);
+    }
+
+    @Test
     void aProducerIsRememberedForSevenDaysAndNotForEver() {
         save(new Sender("p", 5, 99), START);
         apply(new Command.Seal(START + Duration.ofDays(7).toMillis() + 5_000, 0));
