@@ -220,6 +220,12 @@ WITH g AS (SELECT domain, status, count(*) AS n FROM requests GROUP BY ALL) SELE
 
 FROM ((SELECT domain, count(*) AS n FROM requests GROUP BY 1) JOIN owners USING (domain)) PIVOT (sum(n) FOR owner IN ('ann', 'bob'))
 
+-- A subquery's FROM names a column of the records.
+SELECT status // 100 AS status, (SELECT max(s) FROM (FROM meanings m(s) WHERE s <= status)) FROM requests ORDER BY latency_us, ts, bytes, 1 LIMIT 3
+SELECT (SELECT owner FROM (FROM owners WHERE price * 1000 <= bytes) ORDER BY price DESC LIMIT 1) AS o, count(*) FROM requests GROUP BY o
+SELECT count(*) FROM requests WHERE EXISTS (FROM unnest(string_split(path, '/')) t(piece) WHERE piece = 'a')
+SELECT count(*) FROM requests WHERE EXISTS (FROM owners, (SELECT domain AS d, status AS s) WHERE d = 'a.com' AND s = 200 AND bytes > 9)
+
 -- Collations.
 SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'
 SELECT median(domain COLLATE NOCASE), quantile_disc(domain COLLATE NOCASE, [0.01, 0.9])::VARCHAR FROM requests WHERE domain > 'A'

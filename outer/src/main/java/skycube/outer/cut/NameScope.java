@@ -1,6 +1,7 @@
 package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
@@ -171,7 +172,10 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
             if (is(node, "SELECT_NODE")) {
                 List<Field> unshadowed = visibleWithin(node, visible);
                 node.forEach(clause -> refuseOuterAggregate(clause, unshadowed));
-                return rewriteChildren(node, child -> resolve(child, unshadowed));
+                return with(
+                        rewriteChildren(with(node, "from_table", noTable()), child -> resolve(child, unshadowed)),
+                        "from_table",
+                        resolveFrom(node.get("from_table"), visible, unshadowed));
             }
             if (takesLambda(node)) {
                 return with(
@@ -187,6 +191,27 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                             .orElse(node)
                     : null;
         });
+    }
+
+    /**
+     * The names of a FROM clause hide the outer ones in its conditions, but within a table only those of the tables before it do.
+     *
+     * @param inConditions what the SELECT's other clauses see
+     */
+    private JsonNode resolveFrom(JsonNode from, List<Field> outer, List<Field> inConditions) {
+        if (is(from, "EMPTY") || syntax.columnsOf(from).isPresent()) {
+            return from;
+        }
+        if (!is(from, "JOIN")) {
+            return resolve(from, visibleBeside(noTable(), Stream.empty(), outer));
+        }
+        JsonNode left = resolveFrom(from.get("left"), outer, inConditions);
+        JsonNode right =
+                resolveFrom(from.get("right"), visibleBeside(from.get("left"), Stream.empty(), outer), inConditions);
+        return with(
+                with(with(from, "left", left), "right", right),
+                "condition",
+                resolve(from.get("condition"), inConditions));
     }
 
     /** SQL gives an aggregate to the outer query if it reads only that one's columns, wherever it stands. */
@@ -225,19 +250,36 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
         return with(argument, "expr", resolve(argument.get("expr"), shadowed(visible, parameters)));
     }
 
-    /** An aggregate stays outside a subquery, where it would total the subquery's rows. Its alias still finds it. */
     private List<Field> visibleWithin(JsonNode select, List<Field> visible) {
-        JsonNode from = select.get("from_table");
-        Set<String> tables = aliasesIn(from).collect(Collectors.toSet());
-        Stream<String> own = is(from, "EMPTY")
+        return visibleBeside(
+                select.get("from_table"),
+                select.get("select_list").valueStream().map(Trees::aliasOf),
+                visible);
+    }
+
+    /** A table that names outer columns has the same columns with nulls in their places. If that fails too, it may have any. */
+    private Stream<String> columnNamesOf(JsonNode table, List<Field> outer) {
+        return is(table, "EMPTY")
                 ? Stream.empty()
-                : syntax.columnsOf(from)
-                        .map(columns -> columns.stream().map(TypedColumn::name))
-                        .orElseGet(() -> visible.stream().map(Field::name));
-        Set<String> names = Stream.concat(
-                        own, select.get("select_list").valueStream().map(Trees::aliasOf))
-                .map(Trees::lower)
-                .collect(Collectors.toSet());
+                : syntax.columnsOf(table)
+                        .or(() -> syntax.columnsOf(syntax.counted(resolve(
+                                table,
+                                outer.stream()
+                                        .map(field -> field.withValue(syntax.template("NULL")))
+                                        .toList()))))
+                        .map(own -> own.stream().map(TypedColumn::name))
+                        .orElseGet(() -> outer.stream().map(Field::name));
+    }
+
+    /** An aggregate stays outside a subquery, where it would total the subquery's rows. Its alias still finds it. */
+    private List<Field> visibleBeside(JsonNode from, Stream<String> itemNames, List<Field> visible) {
+        Set<String> tables = aliasesIn(from).collect(Collectors.toSet());
+        Stream<String> own = Optional.of(from)
+                .filter(_ -> is(from, "JOIN"))
+                .flatMap(syntax::columnsOf)
+                .map(all -> all.stream().map(TypedColumn::name))
+                .orElseGet(() -> ColumnLineage.tablesOf(from).flatMap(table -> columnNamesOf(table, visible)));
+        Set<String> names = Stream.concat(own, itemNames).map(Trees::lower).collect(Collectors.toSet());
         return shadowed(visible, names).stream()
                 .filter(field -> !containsOwn(field.value(), Builtins::isAggregate))
                 .map(field -> tables.contains(lower(field.table()))
