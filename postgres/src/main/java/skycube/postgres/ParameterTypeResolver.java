@@ -15,7 +15,6 @@ import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
-import skycube.postgres.text.TokenRewriteRule;
 
 /**
  * Fills in one statement's parameters. A client may send 0.5 with no type, and mean a text or a number. In quotes, DuckDB would round it to
@@ -73,8 +72,7 @@ final class ParameterTypeResolver {
             if (!probe(session, Set.of())) {
                 // The probes have failed for another reason than their markers, so they prove nothing. DuckDB may name
                 // that reason.
-                session.describe(
-                        TokenRewriteRule.OF_QUESTIONS.apply(filled(Set.of())).text());
+                session.describe(filled(Set.of()).asQuestion());
                 throw SqlState.INDETERMINATE_DATATYPE.error(
                         "the type of a parameter with a fraction or a time zone cannot be told here; cast it, as in $1::numeric");
             }
@@ -84,8 +82,7 @@ final class ParameterTypeResolver {
 
     /** Returns whether the statement can be bound with markers at those places. */
     private boolean probe(DuckDbSession session, Set<Integer> marked) {
-        Optional<String> plan =
-                session.plan(TokenRewriteRule.OF_QUESTIONS.apply(filled(marked)).text());
+        Optional<String> plan = session.plan(filled(marked).asQuestion());
         if (plan.isPresent()) {
             marked.forEach(place -> wantedByPlace.put(place, PgType.UNKNOWN));
             for (Matcher cast = CAST.matcher(plan.get()); cast.find(); ) {

@@ -21,7 +21,6 @@ import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.LagDefaults;
 import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
-import skycube.postgres.text.TokenRewriteRule;
 
 /** Hands each statement to whoever answers it: the session itself, the catalog, or the database. */
 record StatementRunner(
@@ -77,7 +76,7 @@ record StatementRunner(
             Optional<StatementResult.Rows> own = withoutDatabase(statement, isCancelled);
             return own.isPresent()
                     ? own.get().fields()
-                    : StatementResult.Rows.fieldsOf(database.get().describe(questionOf(statement), isCancelled));
+                    : StatementResult.Rows.fieldsOf(database.get().describe(statement.asQuestion(), isCancelled));
         });
     }
 
@@ -111,7 +110,7 @@ record StatementRunner(
 
     private StatementResult.Rows ask(Statement statement, BooleanSupplier isCancelled) throws InterruptedException {
         QueryBackend.Answer answer =
-                database.get().answer(questionOf(statement), settings.timeoutMillis(), isCancelled);
+                database.get().answer(statement.asQuestion(), settings.timeoutMillis(), isCancelled);
         if (answer.shortfall().isPresent() && !settings.allowsPartialAnswers()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.error(answer.shortfall()
                             .get() + ". Ask again, wait longer with SET skycube.timeout, or take such answers with SET "
@@ -123,10 +122,6 @@ record StatementRunner(
                 answer.memoryBytes(),
                 Stream.concat(answer.shortfall().stream(), answer.remark().stream())
                         .reduce((one, other) -> one + ". " + other));
-    }
-
-    private static String questionOf(Statement statement) {
-        return TokenRewriteRule.OF_QUESTIONS.apply(statement).text();
     }
 
     /** Work that is cancelled may end in any way, also with a part of its answer. Whatever it gives is then dropped. */

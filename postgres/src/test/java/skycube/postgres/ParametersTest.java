@@ -47,6 +47,15 @@ class ParametersTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             sum(bytes) * ? FROM requests; 0.5; 2475
             count(*) * ? FROM requests; 2; 200
+            count(*) FROM requests WHERE (ts, bytes) > (?, ?); 2027-01-08T12:00:07 6; 93
+            count(*) FROM requests WHERE ROW(ts, bytes, 1) <= ROW(?, ?, ?); 2027-01-08T12:00:07 7 0; 7
+            count(*) FROM requests WHERE (ts, bytes) IN ((?, ?), (?, ?)); 2027-01-08T12:00:07 7 2027-01-08T12:00:08 8.4; 1
+            count(*) FROM requests WHERE NOT (ts, bytes) NOT IN ((?, ?)); 2027-01-08T12:00:07 07; 1
+            (1, NULL) <> (?, ?), (1, NULL) = (?, ?), (1, 2) IN (SELECT ?::int, 2), greatest(1, 2) IN (?, ?); 2 2 1 2 1 2 3; t|null|t|t
+            abs(?), abs(?), sign(?), round(?), floor(?), sqrt(?); -2 -0.5 -3 4 5 9; 2|0.5|-1|4|5|3
+            coalesce(?, 0.0)::numeric * 1e4, CAST(abs(? - 1) AS decimal) * 1e4; 0.0002 0.9375; 2|625
+            (count(*) / 1600.0)::"numeric", (count(*) * ?)::float + 0.5 FROM requests; 1000001; 0.0625|100000100.5
+            round(1.005::numeric, 2), '0.0002'::numeric * 3 = 0.0006, (2 * ?)::numeric(4, 1) AS numeric, 1 AS float; 0.26; 1.01|t|0.5|1
             sum(bytes) * (?) FROM requests; 1e-4; 0.495
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5

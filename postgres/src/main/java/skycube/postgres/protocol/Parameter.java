@@ -86,19 +86,28 @@ public record Parameter(@Nullable String text, PgType type) {
         return "CAST(" + (value == null ? "NULL" : Quoting.literal(value)) + " AS " + type.inDuckDb() + ")";
     }
 
-    /** DuckDB's plain DECIMAL has three places. A number without a cast has them all, but soon overflows in a product. */
     private String decimal(String digits) {
-        if (spellsNumber() && digits.length() < 4 * MAX_DIGITS) {
-            var number = new BigDecimal(digits.strip());
+        String exactType = exactType();
+        return exactType.equals(PgType.FLOAT8.inDuckDb())
+                ? as(PgType.FLOAT8).sql()
+                : "CAST('" + new BigDecimal(digits.strip()).stripTrailingZeros().toPlainString() + "' AS " + exactType
+                        + ")";
+    }
+
+    /**
+     * DuckDB's type for it as a {@code numeric}. The plain DECIMAL has three places. A number without a cast has them all, but soon overflows in a product.
+     */
+    public String exactType() {
+        if (text != null && spellsNumber() && text.length() < 4 * MAX_DIGITS) {
+            var number = new BigDecimal(text.strip());
             int places = Math.max(0, number.stripTrailingZeros().scale());
             int width = Math.max(WIDE_DIGITS, Math.max(1, number.precision() - number.scale()) + places);
             boolean isDouble = Math.min(places, number.precision()) >= DOUBLE_DIGITS
                     && number.compareTo(BigDecimal.valueOf(number.doubleValue())) == 0;
             if (width <= MAX_DIGITS && !isDouble) {
-                String wideType = places == 0 ? "HUGEINT" : "DECIMAL(" + width + "," + places + ")";
-                return "CAST('" + number.stripTrailingZeros().toPlainString() + "' AS " + wideType + ")";
+                return places == 0 ? "HUGEINT" : "DECIMAL(" + width + "," + places + ")";
             }
         }
-        return as(PgType.FLOAT8).sql();
+        return PgType.FLOAT8.inDuckDb();
     }
 }

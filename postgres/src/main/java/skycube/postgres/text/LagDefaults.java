@@ -19,7 +19,7 @@ public final class LagDefaults {
             if (!isLag(statement.at(place - 1)) || !statement.has(place, "(")) {
                 continue;
             }
-            List<Integer> commas = commasWithin(statement, place);
+            List<Integer> commas = statement.commasWithin(place);
             int end = statement.closing(place);
             Statement fallback = commas.size() == 2 ? statement.part(commas.getLast() + 1, end) : Statement.EMPTY;
             if (fallback.parameterCount() > 0 && !statement.has(end - 1, "nulls")) {
@@ -37,18 +37,5 @@ public final class LagDefaults {
 
     private static boolean isLag(Token token) {
         return token.is("lag") || token.is("lead");
-    }
-
-    /** The places of the commas between a call's arguments. */
-    private static List<Integer> commasWithin(Statement statement, int opening) {
-        var commas = new ArrayList<Integer>();
-        int end = statement.closing(opening);
-        for (int place = opening + 1, depth = 0; place < end; place++) {
-            depth += statement.at(place).nesting();
-            if (depth == 0 && statement.has(place, ",")) {
-                commas.add(place);
-            }
-        }
-        return commas;
     }
 }

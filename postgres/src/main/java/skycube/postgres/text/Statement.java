@@ -64,6 +64,19 @@ public record Statement(List<Token> tokens) {
                         || has(place - 2, "select", "all"));
     }
 
+    /** The places of the commas between the values in the parentheses that open at that place. */
+    List<Integer> commasWithin(int opening) {
+        var commas = new ArrayList<Integer>();
+        int end = closing(opening);
+        for (int place = opening + 1, depth = 0; place < end; place++) {
+            depth += at(place).nesting();
+            if (depth == 0 && has(place, ",")) {
+                commas.add(place);
+            }
+        }
+        return commas;
+    }
+
     public Statement part(int from, int to) {
         return new Statement(tokens.subList(Math.min(from, to), to));
     }
@@ -75,6 +88,12 @@ public record Statement(List<Token> tokens) {
                 .mapToInt(Statement::numberOf)
                 .max()
                 .orElse(0);
+    }
+
+    /** Its text in DuckDB's SQL, once its parameters are filled in. */
+    public String asQuestion() {
+        return RowComparisons.spelledOut(new UnsizedNumberCasts().apply(TokenRewriteRule.OF_QUESTIONS.apply(this)))
+                .text();
     }
 
     public String text() {

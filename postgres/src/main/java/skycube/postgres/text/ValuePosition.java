@@ -1,5 +1,7 @@
 package skycube.postgres.text;
 
+import java.util.List;
+
 /**
  * What the tokens around a value tell of it.
  *
@@ -7,6 +9,9 @@ package skycube.postgres.text;
  * @param depth how many parentheses and brackets are open before it
  */
 record ValuePosition(Statement statement, int start, int end, int depth) {
+    private static final List<String> FUNCTIONS_OF_NUMBERS =
+            List.of("percentile_disc", "percentile_cont", "abs", "sign", "round", "trunc", "floor", "ceil", "ceiling");
+
     /** The position of the value together with the parentheses that hold nothing else. */
     static ValuePosition of(Statement statement, int start, int end, int depth) {
         int pairs = 0;
@@ -16,12 +21,11 @@ record ValuePosition(Statement statement, int start, int end, int depth) {
         return new ValuePosition(statement, start - pairs, end + pairs, depth - pairs);
     }
 
-    /** Whether it is an operand of arithmetic, or a percentile's fraction. */
+    /** Whether it is an operand of arithmetic, or the first argument of a function that takes only a number there. */
     boolean isNumber() {
         return isArithmetic(statement.at(start - 1))
                 || isArithmetic(statement.at(end))
-                || isFirstArgumentOf("percentile_disc")
-                || isFirstArgumentOf("percentile_cont");
+                || FUNCTIONS_OF_NUMBERS.stream().anyMatch(this::isFirstArgumentOf);
     }
 
     boolean isTimeZone() {
@@ -36,7 +40,7 @@ record ValuePosition(Statement statement, int start, int end, int depth) {
     }
 
     private boolean isFirstArgumentOf(String function) {
-        return statement.has(start - 2, function, "(");
+        return statement.has(start - 2, function, "(") && (statement.has(end, ",") || statement.has(end, ")"));
     }
 
     private static boolean isArithmetic(Token token) {
