@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.QueryModel;
@@ -21,8 +23,10 @@ import skycube.site.Cube;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.wire.CopyMessage;
+import skycube.wire.FleetMessage;
 import skycube.wire.FrameMessage;
 import skycube.wire.MessageCodec;
+import skycube.wire.VoteRequest;
 
 /** A hub returns while the other has been following the sites. The simulator checks every answer, and the 15 s. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -54,6 +58,35 @@ class HubReturnTest {
         assertThat(loads.ofSecondMinute)
                 .as("only the load for its final answer")
                 .isOne();
+    }
+
+    /** It would make no final until the reply, which is slow to come. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 51, 52})
+    void theOtherHubNeedNotAskAStarvedSiteWhetherItsNewChainIsOfTheSameLog(int returnSecond) {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(100, 5_000, 0.5, false, 45));
+        hubs.put(TwoHubs.EAST, "all", TwoHubs.COUNT);
+        hubs.put(TwoHubs.EAST, "list", "SELECT domain, path, sum(bytes) FROM requests GROUP BY domain, path");
+        hubs.world().network().setRate("s1", "east", 2_000);
+        hubs.runUntil(30);
+        hubs.machine(TwoHubs.WEST).kill();
+        hubs.runUntil(returnSecond);
+        var chains = new ChainStarts();
+        var askedAt = new ArrayList<Long>();
+        hubs.world().network().addTap(chains::onSend);
+        hubs.world().network().addTap((from, to, message, now) -> {
+            if (from.equals("east")
+                    && to.equals("s1")
+                    && MessageCodec.decode(message) instanceof FleetMessage.ToVoter(VoteRequest.ReadLog _)) {
+                askedAt.add(now);
+            }
+        });
+
+        hubs.machine(TwoHubs.WEST).start();
+        hubs.run(30);
+
+        assertThat(chains.newestBySite).containsKey("s1");
+        assertThat(askedAt).isEmpty();
     }
 
     @Test

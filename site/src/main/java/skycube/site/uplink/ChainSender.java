@@ -24,6 +24,7 @@ import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.SchemaFormat;
+import skycube.wire.vote.SealDigest;
 
 /** Begins, renews and ends a leader's chain of frames, and sends its frames and the tails in the room that those leave. */
 final class ChainSender {
@@ -48,6 +49,11 @@ final class ChainSender {
     private @Nullable Chain running;
     private AddedFieldStartTimes toldKeptFrom = AddedFieldStartTimes.NONE;
     private boolean hasOrders;
+
+    /** Whether the running chain took over from one that a hub was following. */
+    private boolean isRenewed;
+
+    private SealDigest sentMark = SealDigest.NONE;
     private long turnAt = Now.LONG_AGO;
     private long chainsBegun;
     private long framesSent;
@@ -138,10 +144,12 @@ final class ChainSender {
             } else if (state == FrameDelivery.State.RENEWAL_DUE) {
                 running.scheduler().startOver();
                 beginChain(running.scheduler(), leadingTerm, now);
+                isRenewed = true;
             }
         }
         if (running == null && hubs.stream().anyMatch(HubConnection::isUp)) {
             beginChain(new FrameScheduler(parts, schema, now), leadingTerm, now);
+            isRenewed = false;
         }
     }
 
@@ -191,15 +199,24 @@ final class ChainSender {
                 scheduler.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now);
         // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
         if (parts.history().get() == history) {
-            built.ifPresent(frame -> sendFrame(frame, delivery, credit, now));
+            built.ifPresent(frame -> sendFrame(frame, scheduler, delivery, credit, now));
             bytesSent += turnAt == Now.LONG_AGO ? 0 : tails.send(now);
         }
     }
 
     /** After a large frame there may be more to report, so the next turn comes at once, and tails wait for it. */
-    private void sendFrame(FrameScheduler.Built built, FrameDelivery delivery, FrameCredit credit, Now now) {
+    private void sendFrame(
+            FrameScheduler.Built built, FrameScheduler scheduler, FrameDelivery delivery, FrameCredit credit, Now now) {
         credit.onSent(built.frame().length);
-        FrameMessage.Progress marked = built.progress().with(parts.catalog().newestMark());
+        SealDigest newest = parts.catalog().newestMark();
+        if (isRenewed && delivery.nextNumber() == 0 && !sentMark.equals(SealDigest.NONE) && !sentMark.equals(newest)) {
+            // By the last chain's mark, a hub sees that this is the same log. Otherwise it would ask, and make no final
+            // until the reply.
+            scheduler.breakSilence();
+        } else {
+            sentMark = newest;
+        }
+        FrameMessage.Progress marked = built.progress().with(sentMark);
         delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
         framesSent++;
         bytesSent += built.frame().length;
