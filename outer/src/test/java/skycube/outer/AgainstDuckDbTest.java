@@ -110,6 +110,18 @@ class AgainstDuckDbTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s UNION ALL SELECT 'all', count(*) FROM requests LIMIT 2",
+                "SELECT DISTINCT ON (domain LIKE '%%com') domain FROM %s"
+            })
+    void itAlsoHoldsInAUnionAllAndUnderDistinctOn(String around) throws Exception {
+        String sql =
+                around.formatted("(SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 9)");
+        new Oracle(300, 1).check(sql, sql);
+    }
+
     @Test
     void theOrderOfTheRecordsChangesNoByte() throws Exception {
         String sql =

@@ -41,13 +41,19 @@ record TieBreaker(DuckDbSyntaxService syntax) {
         return modified(cut, modifier(cut, "DISTINCT_MODIFIER"), Lists.concat(sorts, byPlace(columns)), limitOf(cut));
     }
 
-    /** DuckDB keeps a subquery's order through a SELECT that hashes nothing. */
+    /** DuckDB keeps a subquery's order through UNION ALL, and through a SELECT that hashes nothing. DISTINCT ON picks its rows in that order. */
     private boolean isOrdered(JsonNode query) {
         JsonNode inner = query.at("/from_table/subquery/node");
+        boolean isUnionAll = query.path("setop_all").asBoolean()
+                && query.path("setop_type").asText().startsWith("UNION");
         return !sortsOf(query).isEmpty()
+                || (isUnionAll && (isOrdered(query.get("left")) || isOrdered(query.get("right"))))
                 || (isQuery(inner)
                         && !RecordQueryFinder.aggregates(query)
-                        && modifier(query, "DISTINCT_MODIFIER").isEmpty()
+                        && modifier(query, "DISTINCT_MODIFIER")
+                                .filter(distinct ->
+                                        distinct.get("distinct_on_targets").isEmpty())
+                                .isEmpty()
                         && Stream.of("select_list", "where_clause")
                                 .noneMatch(clause -> containsOwn(query.path(clause), this::mayShuffleRows))
                         && isOrdered(inner));
