@@ -126,6 +126,11 @@ public final class AnswerReader {
     private Optional<AnswerReply> lookUp(
             LiveQueryState query, Span window, @Nullable AnswerProvenance after, long time, Now now) {
         query.holdFinal(window);
+        if (query.sharedPlan().withholdsFinal(query.definition(), window, finals)) {
+            return Optional.of(
+                    new AnswerReply.NotYet(
+                            "this hub's final of that window is older than the query, and it may have missed a write-off since. It must first hear the other hub, or every site in service"));
+        }
         return query.sharedPlan()
                 .finalAnswer(window, finals)
                 .map(answer -> AnswerVersion.ofFinal(answer).asFinalAfter(after))

@@ -27,6 +27,7 @@ import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FreshnessBudget;
+import skycube.wire.QueryDefinition;
 import skycube.wire.RegionPeriod;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
@@ -35,6 +36,7 @@ final class SharedPlan {
     private static final int RECENT_FINALS = 4;
 
     private final Plan plan;
+    private final Set<Long> unconfirmedInheritors = new HashSet<>();
     private final PercentileBandPlanner bands = new PercentileBandPlanner();
     private final Plan rolledUp;
 
@@ -332,6 +334,21 @@ final class SharedPlan {
 
     NavigableMap<Span, PendingAnswer> pendingAnswers() {
         return pendingAnswers;
+    }
+
+    /**
+     * The ids of the queries that may have inherited a deleted one's finals from an old folder, while the hub may have missed a write-off
+     * or a loss. Such a query may have shown other finals of those windows.
+     */
+    Set<Long> unconfirmedInheritors() {
+        return unconfirmedInheritors;
+    }
+
+    /** Whether that query must not show the window's stored final yet. See {@link #unconfirmedInheritors}. */
+    boolean withholdsFinal(QueryDefinition query, Span window, FinalAnswerStore finals) {
+        return unconfirmedInheritors.contains(query.id())
+                && window.end() <= query.createdAt()
+                && finals.has(plan.fingerprint(), window);
     }
 
     Optional<Answer> finalAnswer(Span window, FinalAnswerStore finals) {

@@ -62,6 +62,9 @@ public final class SharedPlans implements KnownViews {
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
     private final SortedMap<Long, QueryDefinition> unfit = new TreeMap<>();
 
+    /** See {@link SharedPlan#unconfirmedInheritors}. */
+    private final Set<LiveQueryState> inheritors = new LinkedHashSet<>();
+
     private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
@@ -181,6 +184,7 @@ public final class SharedPlans implements KnownViews {
 
     void onFleet(Fleet next) {
         Schema before = fleet.schema();
+        boolean hasChangedWindows = !changedSites(next).equals(changedSites(fleet));
         fleet = next;
         if (!next.schema().equals(before)) {
             compileAgain(!next.schema().founding().equals(before.founding()));
@@ -191,6 +195,23 @@ public final class SharedPlans implements KnownViews {
             sharedPlan.wake();
             index(sharedPlan);
         }
+        if (hasChangedWindows) {
+            List<QueryDefinition> definitions =
+                    inheritors.stream().map(LiveQueryState::definition).toList();
+            inheritors.forEach(LiveQueryState::disconnectFollowers);
+            update(definitions, List.of());
+            definitions.forEach(definition -> add(definition, true));
+        }
+    }
+
+    /** The hub has every write-off and loss under which a final may have been made anew, so the inherited finals that remain are right. */
+    void confirmInheritedFinals() {
+        for (LiveQueryState query : inheritors) {
+            query.sharedPlan().unconfirmedInheritors().clear();
+            query.sharedPlan().wake();
+            store.write(List.of(progressOf(query.definition(), query.neededFrom(), false)));
+        }
+        inheritors.clear();
     }
 
     /** @param wasGuessed whether the plans were made under a topology file's schema, which takes added columns for founding ones */
@@ -212,11 +233,13 @@ public final class SharedPlans implements KnownViews {
     void startOver(long inheritsBefore) {
         List<QueryDefinition> live =
                 queries.values().stream().map(LiveQueryState::definition).toList();
+        Set<QueryDefinition> unconfirmed =
+                inheritors.stream().map(LiveQueryState::definition).collect(Collectors.toSet());
+        Predicate<QueryDefinition> mayInherit =
+                query -> query.createdAt() >= inheritsBefore || unconfirmed.contains(query);
         update(live, List.of());
-        live.stream().filter(query -> query.createdAt() < inheritsBefore).forEach(query -> add(query, false));
-        live.stream()
-                .filter(query -> query.createdAt() >= inheritsBefore)
-                .forEach(query -> add(query, !query.isLookBack()));
+        live.stream().filter(mayInherit.negate()).forEach(query -> add(query, false));
+        live.stream().filter(mayInherit).forEach(query -> add(query, !query.isLookBack()));
     }
 
     /** A query that is in both lists has only been signed anew, and goes on as it is. */
@@ -297,7 +320,7 @@ public final class SharedPlans implements KnownViews {
                 progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
             long from = query.neededFrom();
             if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
-                changes.add(progressOf(query.definition(), from));
+                changes.add(progressOf(query.definition(), from, inheritors.contains(query)));
             }
         }
         progressed.clear();
@@ -334,6 +357,10 @@ public final class SharedPlans implements KnownViews {
                 : resume(definition, sharedPlan, new ByteReader(progress));
         sharedPlan.add(query);
         query.onFinalsExpired(expiredBy);
+        if (mayHaveOtherFinals && query.firstWindow().end() <= definition.createdAt()) {
+            noteInheritor(query);
+            store.write(List.of(progressOf(definition, query.neededFrom(), true)));
+        }
         queries.put(definition.id(), query);
     }
 
@@ -342,9 +369,7 @@ public final class SharedPlans implements KnownViews {
      * for a later query after a write-off or a loss. The later query must not inherit the old one from this folder.
      */
     private void dropChangedFinals(SharedPlan sharedPlan, WindowSeries windows) {
-        List<FleetSite> changed = fleet.sites().stream()
-                .filter(site -> site.writeOff().isPresent() || !site.losses().isEmpty())
-                .toList();
+        List<FleetSite> changed = changedSites(fleet);
         if (!changed.isEmpty()) {
             finals.deleteWhere(
                     sharedPlan.plan().fingerprint(),
@@ -358,20 +383,33 @@ public final class SharedPlans implements KnownViews {
         }
     }
 
+    private static List<FleetSite> changedSites(Fleet fleet) {
+        return fleet.sites().stream()
+                .filter(site -> site.writeOff().isPresent() || !site.losses().isEmpty())
+                .toList();
+    }
+
+    private void noteInheritor(LiveQueryState query) {
+        inheritors.add(query);
+        query.sharedPlan().unconfirmedInheritors().add(query.definition().id());
+    }
+
     private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, ByteReader progress) {
         long finalBefore = progress.signed();
         var query = new LiveQueryState(definition, sharedPlan, finals, finalBefore);
         if (progress.remaining() == 0) {
             new LegacyFinalsMigration(store, finals, onNewFingerprint).copyTo(query, fleet.schema());
-            store.write(List.of(progressOf(definition, finalBefore)));
+            store.write(List.of(progressOf(definition, finalBefore, false)));
+        } else if (progress.flag() && progress.remaining() > 0) {
+            noteInheritor(query);
         }
         return query;
     }
 
-    /** The entries of a release without nulls lack the flag. */
-    private static Store.Change progressOf(QueryDefinition definition, long finalBefore) {
-        return new Store.Put(
-                key(definition), new ByteWriter().signed(finalBefore).flag(true).toArray());
+    /** The entries of a release without nulls lack the first flag. Only an inheritor has a second, from format 9 on. */
+    private Store.Change progressOf(QueryDefinition definition, long finalBefore, boolean isInheritor) {
+        var out = new ByteWriter().signed(finalBefore).flag(true);
+        return new Store.Put(key(definition), (isInheritor && fleet.format() >= 9 ? out.flag(true) : out).toArray());
     }
 
     private void index(SharedPlan sharedPlan) {
@@ -385,6 +423,8 @@ public final class SharedPlans implements KnownViews {
         SharedPlan sharedPlan = query.sharedPlan();
         queries.remove(query.definition().id());
         savedProgress.remove(query.definition().id());
+        inheritors.remove(query);
+        sharedPlan.unconfirmedInheritors().remove(query.definition().id());
         store.write(List.of(new Store.Delete(key(query.definition()))));
         shrunkViews.addAll(sharedPlan.views());
         query.end();

@@ -68,7 +68,7 @@ final class Subscription {
 
     void show(AnswerVersion shown) {
         Span window = shown.answer().window();
-        if (window.start() < from || query.hasRenounced(window)) {
+        if (window.start() < from || query.hasRenounced(window) || isWithheld(window)) {
             return;
         }
         if (after != null && after.start() == window.start()) {
@@ -99,6 +99,9 @@ final class Subscription {
         long settledBefore = unsettled.first();
         for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
             Span window = replay.window(replay.first());
+            if (isWithheld(window)) {
+                return false;
+            }
             replay = pastEmptyHours(replay.endingAfter(window.end()));
             Optional.ofNullable(sharedPlan.pendingAnswers().get(window))
                     .ifPresentOrElse(
@@ -145,6 +148,10 @@ final class Subscription {
         }
         return query.hasGivenUp(window)
                 || (window.start() <= joinedAt && finals.has(sharedPlan.plan().fingerprint(), window));
+    }
+
+    private boolean isWithheld(Span window) {
+        return sharedPlan.withholdsFinal(query.definition(), window, finals);
     }
 
     private boolean awaitsReplay(Span window) {

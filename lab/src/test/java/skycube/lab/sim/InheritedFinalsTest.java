@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 
@@ -29,10 +30,7 @@ class InheritedFinalsTest {
         SimulatedHubStore beforeDeletion = hubs.machine(WEST).copyOfDisk();
         deleteTheQuery();
         SimulatedHubStore old = hasDeletion ? hubs.machine(WEST).copyOfDisk() : beforeDeletion;
-        for (int hub : List.of(EAST, WEST)) {
-            hubs.restartOn(hub, new SimulatedHubStore());
-            hubs.run(20);
-        }
+        emptyBothHubsInTurn();
         writeOffS2();
         addTheQueryAgain();
         Answer shown = hubs.answer(WEST, "again", 25);
@@ -44,6 +42,62 @@ class InheritedFinalsTest {
 
         assertThat(hubs.answer(WEST, "again", 25).sites()).isEqualTo(shown.sites());
         assertThat(hubs.isFinal(WEST, "again", 25)).isTrue();
+    }
+
+    @Test
+    void norIfItHearsOfTheQueryFromASiteThatHasNotHeardOfTheWriteOff() {
+        hubs.runUntil(50);
+        SimulatedHubStore old = hubs.machine(WEST).copyOfDisk();
+        deleteTheQuery();
+        emptyBothHubsInTurn();
+        hubs.separate("s2", "east", "west");
+        addTheQueryAgain();
+        hubs.separate("s1", "east", "west");
+        hubs.run(15);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(100), now));
+        writeOffS2();
+        hubs.run(20);
+        Answer shown = hubs.answer(WEST, "again", 25);
+        assertThat(shown.isFinal()).isTrue();
+        assertThat(shown.writtenOff()).containsExactly("s2");
+
+        hubs.cut(WEST, "east", "s0");
+        hubs.restartOn(WEST, old);
+        hubs.join("s1", "west");
+        hubs.run(20);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        List<Answer> stream = hubs.follow(WEST, "again", OptionalLong.of(at(25)));
+        assertThat(hubs.read(WEST, "again", 25)).isInstanceOf(AnswerReply.NotYet.class);
+        hubs.reconnect(WEST);
+        hubs.run(30);
+
+        assertThat(stream)
+                .noneMatch(answer -> answer.isFinal() && answer.sites().size() == 3);
+        assertThat(hubs.answer(WEST, "again", 25).sites()).isEqualTo(shown.sites());
+        assertThat(hubs.isFinal(WEST, "again", 25)).isTrue();
+    }
+
+    @Test
+    void aHubThatRebootedKeepsTheOnlyCopyOfAnInheritedFinal() {
+        hubs.runUntil(50);
+        hubs.machine(WEST).kill();
+        deleteTheQuery();
+        addTheQueryAgain();
+        hubs.machine(EAST).kill();
+        hubs.separate("s2", "west");
+        hubs.machine(WEST).reboot();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        List<Answer> stream = hubs.follow(WEST, "again", OptionalLong.of(at(25)));
+        hubs.run(5);
+
+        hubs.join("s2", "west");
+        hubs.run(20);
+
+        assertThat(stream)
+                .anyMatch(answer -> answer.isFinal() && answer.window().start() == at(25));
     }
 
     @Test
@@ -61,6 +115,13 @@ class InheritedFinalsTest {
         assertThat(hubs.answer(WEST, "again", 25).sites())
                 .hasSize(3)
                 .isEqualTo(hubs.answer(EAST, "again", 25).sites());
+    }
+
+    private void emptyBothHubsInTurn() {
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.restartOn(hub, new SimulatedHubStore());
+            hubs.run(20);
+        }
     }
 
     private void deleteTheQuery() {

@@ -45,9 +45,10 @@ class WrongClocksTest {
         hubs.run(25);
     }
 
-    @Test
-    void aSealThatALeaseHoldsDoesNotVouchForAHubsSlowClock() {
-        east.machine().setClockOff(-30_000);
+    @ParameterizedTest
+    @ValueSource(longs = {-30_000, -12_000, -7_000})
+    void aSealThatALeaseHoldsDoesNotVouchForAHubsSlowClock(long offMillis) {
+        east.machine().setClockOff(offMillis);
         sites.getFirst().changeLease(new LeaseRequest.Renew("silent", 1, now(), "edge", now()));
 
         for (int second = 0; second < 60; second++) {
