@@ -8,6 +8,7 @@
 
 **Fix.** A seal that the site's frames have shown unchanged for 7 s vouches for no clock. Letting the other hub's clock decide would not do: that hub may go by the same wrong leader, and the two would then confirm each other for good.
 
-**What remains.** A clock that is less than about 15 s behind passes the seal before the hub can tell that it is held.
+**A second case.** A clock that is a few seconds behind fits the seal before the hub can tell that it is held. In the simulator a hub that was 7 s behind went by its own clock, and one that was 12 s behind did not.
+Now two leaders that agree outweigh any seal. With only one site, either clock may be the wrong one, so a window that has begun by that leader's is 503 and not 404.
 
-**Test.** `WrongClocksTest.aSealThatALeaseHoldsDoesNotVouchForAHubsSlowClock`.
+**Tests.** `WrongClocksTest.aSealThatALeaseHoldsDoesNotVouchForAHubsSlowClock` and the one after it. Both failed without the second fix.

@@ -147,6 +147,9 @@ public final class AnswerComponents implements AnswerMessageListener {
      */
     public void setFleetKnowledge(boolean isSure, boolean knowsRegions) {
         publisher.setSureOfFleet(isSure);
+        if (isSure || links.hasPeersCatalog()) {
+            sharedPlans.confirmInheritedFinals();
+        }
         gate.setKnowsRegions(knowsRegions);
     }
 

@@ -83,10 +83,15 @@ public final class ClusterTime {
         return second >= passed && second < time - TOLERANCE_MILLIS ? second : time;
     }
 
-    /** A later time has surely not come: neither by the best guess, nor by a hub's clock that may yet prove right. */
+    /** A later time has surely not come: neither by the best guess, nor by another clock that may yet prove right. */
     public long latest(Now now) {
         List<SiteClockEstimate> opinions = opinions(now);
         long time = Math.max(judge(opinions, now), now.wall());
+        if (opinions.size() == 1
+                && opinions.getFirst().isLeaderCredible()
+                && !opinions.getFirst().leaderAgreesWith(time)) {
+            return Math.max(time, opinions.getFirst().time());
+        }
         return peer.filter(_ -> opinions.isEmpty())
                 .map(clock -> Math.max(time, clock.time(now)))
                 .orElse(time);
@@ -192,13 +197,28 @@ public final class ClusterTime {
         if (opinions.isEmpty()) {
             return judgeWithoutSites(now);
         }
-        if (opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))
+        if (isBorneOut(now.wall(), opinions)
                 || (isOneAgainstThisClock(opinions, now) && peerAgreesWith(now.wall(), now))) {
             return now.wall();
         }
         long time = median(opinions.stream().mapToLong(SiteClockEstimate::time));
         // It takes two clocks to put the time back behind the stored seal.
         return opinions.size() > 1 ? time : Math.max(time, Math.min(sealed, now.wall()));
+    }
+
+    /** A seal that lags fits a slow clock too, so it does not outweigh two leaders that agree. */
+    private static boolean isBorneOut(long time, List<SiteClockEstimate> opinions) {
+        if (opinions.stream().anyMatch(opinion -> opinion.leaderAgreesWith(time))) {
+            return true;
+        }
+        long bySites = median(opinions.stream().mapToLong(SiteClockEstimate::time));
+        return leadersWith(bySites, opinions) < 2 && opinions.stream().anyMatch(opinion -> opinion.bearsOut(time));
+    }
+
+    private static long leadersWith(long time, List<SiteClockEstimate> opinions) {
+        return opinions.stream()
+                .filter(opinion -> opinion.isLeaderCredible() && opinion.leaderAgreesWith(time))
+                .count();
     }
 
     /** Whether just one of several sites has been heard, and it contradicts this machine's clock. */

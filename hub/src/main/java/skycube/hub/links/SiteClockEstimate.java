@@ -39,9 +39,18 @@ record SiteClockEstimate(long sealed, long clock, long earlier, long doubt, bool
 
     /** A leader whose clock does not fit its own site's seal cannot outvote a clock that does. */
     boolean bearsOut(long time) {
-        return (time >= clock - TOLERANCE_MILLIS && time <= clock + doubt + TOLERANCE_MILLIS)
+        return leaderAgreesWith(time)
                 || (!isSealHeld && time >= sealed && time <= sealed + USUAL_SEAL_LAG_MILLIS)
-                || (fitsSeal(time) && !fitsSeal(clock));
+                || (fitsSeal(time) && !isLeaderCredible());
+    }
+
+    boolean leaderAgreesWith(long time) {
+        return time >= clock - TOLERANCE_MILLIS && time <= clock + doubt + TOLERANCE_MILLIS;
+    }
+
+    /** Whether the site's own seal leaves it possible that the leader's clock is right. */
+    boolean isLeaderCredible() {
+        return fitsSeal(clock);
     }
 
     private boolean fitsSeal(long time) {

@@ -58,6 +58,29 @@ class WrongClocksTest {
     }
 
     @Test
+    void norIsAWindowThatHasBegun404IfTheOnlySitesSealFitsThatClock() {
+        var alone = new TwoHubs(TestHooks.UNTOUCHED, 1);
+        alone.put(EAST, "count", COUNT);
+        alone.run(25);
+        alone.machine(EAST).machine().setClockOff(-7_000);
+        long time = alone.world().timeline().now();
+        alone.world().sites().getFirst().changeLease(new LeaseRequest.Renew("silent", 1, time, "edge", time));
+
+        for (int step = 0; step < 100; step++) {
+            alone.world().timeline().runFor(250);
+            long start = Span.sliceOf(alone.world().timeline().now() - 2_000);
+            assertThat(alone.hub(EAST)
+                            .answer(
+                                    "count",
+                                    start,
+                                    null,
+                                    alone.machine(EAST).machine().now())
+                            .getNow(new AnswerReply.NotYet("it waits")))
+                    .isNotInstanceOf(AnswerReply.NotFound.class);
+        }
+    }
+
+    @Test
     void windowsThatWereOpenWhenTheTimeWentBackStillBecomeFinal() {
         hubs.separate("s1", "east", "west");
         hubs.runUntil(70);
