@@ -152,7 +152,12 @@ final class SiteNode {
                 node.data(),
                 new ConfirmedFormat(log::catalog, node.credentials().catalogKeys()));
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
-        repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
+        repeat("panes", Duration.ofSeconds(1), () -> {
+            if (disk.isFull()) {
+                cube.expireRetainedTotals(log.retainedAtPeersFrom());
+            }
+            cube.freeDisk(disk.bytesToFree());
+        });
         repeat("rehearsal", Duration.ofMillis(500), rehearser(uplinkParts)::poll);
         var earlyRecords = new EarlyRecordsReporter(span -> log.records().slices(span), LOG::error);
         repeat("early-records", Duration.ofSeconds(10), () -> earlyRecords.check(member().since()));

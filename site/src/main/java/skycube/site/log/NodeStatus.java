@@ -16,9 +16,10 @@ import skycube.site.log.raft.ProgressMark;
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  * @param isOnCopy whether its folder is not known to be its own
  * @param keptFrom records before this time have expired
- * @param refuses whether it does not serve. It and the next two come last, so that earlier releases can run beside this one
+ * @param refuses whether it does not serve. It and those after it come last, so that earlier releases can run beside this one
  * @param isDiskSlow see {@link SlowDiskDetector#isSlow}
  * @param copyOrigin more about a folder that {@code isOnCopy}, which an earlier release does not tell
+ * @param retainedFrom retained totals before this time have expired
  */
 record NodeStatus(
         long fieldsDigest,
@@ -35,7 +36,8 @@ record NodeStatus(
         NodeIdentityStatus identityStatus,
         boolean refuses,
         boolean isDiskSlow,
-        FolderOrigin copyOrigin) {
+        FolderOrigin copyOrigin,
+        long retainedFrom) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
     private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0004L;
 
@@ -58,7 +60,11 @@ record NodeStatus(
         mark.write(out);
         applied.write(out);
         identityStatus.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
-        return out.flag(refuses).flag(isDiskSlow).varint(copyOrigin.ordinal()).toArray();
+        return out.flag(refuses)
+                .flag(isDiskSlow)
+                .varint(copyOrigin.ordinal())
+                .varint(retainedFrom)
+                .toArray();
     }
 
     static NodeStatus decode(byte[] bytes) {
@@ -83,6 +89,7 @@ record NodeStatus(
                 in.remaining() > 0 && in.flag(),
                 in.remaining() > 0
                         ? FolderOrigin.values()[in.below(FolderOrigin.values().length)]
-                        : FolderOrigin.UNPROVED);
+                        : FolderOrigin.UNPROVED,
+                in.remaining() > 0 ? in.varint() : 0);
     }
 }

@@ -82,6 +82,7 @@ record PeerService(LogComponents parts, DiskHealthTracker diskHealth, CommandRou
                 identityStatus,
                 diskHealth.refuses(),
                 diskHealth.isDiskSlow(),
-                parts.copies.origin());
+                parts.copies.origin(),
+                parts.store.horizon().retainedFrom());
     }
 }

@@ -22,6 +22,11 @@ record Peers(List<PeerNode> all) {
         return statuses().mapToLong(NodeStatus::keptFrom).max().orElse(0);
     }
 
+    /** The same for the retained totals. */
+    long retainedFrom() {
+        return statuses().mapToLong(NodeStatus::retainedFrom).max().orElse(0);
+    }
+
     /** The reachable first, since a call to any other may take long to fail. */
     List<SegmentRepairer.Source> sourcesOfRecords() {
         return Stream.concat(reachable().stream(), all().stream().filter(PeerNode::mayAnswer))

@@ -184,6 +184,11 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().hubCheckResults();
     }
 
+    /** Retained totals before this time have expired at another node. This one may not have applied that yet. */
+    public long retainedAtPeersFrom() {
+        return parts.peers.retainedFrom();
+    }
+
     /** By site, the earliest {@code until} that the successor of the catalog's fleet may have. */
     public Map<String, Long> proposedRetirements() {
         return parts.replica.summary().proposedRetirements();

@@ -3,6 +3,7 @@ package skycube.site.views;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ final class RetainedTotalsKeeper {
 
     /** This node has the minutes before this time, apart from those that no node has. */
     private volatile long heldBefore;
+
+    /** It is ahead of this node's horizon while the node takes no entries. */
+    private final AtomicLong expiredBefore = new AtomicLong();
 
     private volatile boolean isMissingFiles;
     private long askedAgainAt;
@@ -61,13 +65,15 @@ final class RetainedTotalsKeeper {
                 : Optional.empty();
     }
 
+    /** Deletes the minutes that end by that time, and copies them no more. */
+    void expire(long before) {
+        long limit = expiredBefore.accumulateAndGet(before, Math::max);
+        files.panes().deleteIf(Long.MIN_VALUE, limit, pane -> pane.span().end() <= limit);
+    }
+
     void tend(LiveTotalsSnapshot snapshot) {
         RetentionHorizon horizon = records.get().horizon();
-        files.panes()
-                .deleteIf(
-                        Long.MIN_VALUE,
-                        horizon.retainedFrom(),
-                        pane -> pane.span().end() <= horizon.retainedFrom());
+        expire(horizon.retainedFrom());
         files.givenUp().removeIf(minute -> minute.end() <= horizon.retainedFrom());
         try {
             scrubber.step(snapshot.sealedBefore());
@@ -91,7 +97,7 @@ final class RetainedTotalsKeeper {
             if (minute.end() > snapshot.sealedBefore()) {
                 break;
             }
-            if (!files.panes().index().hasFile(minute)) {
+            if (minute.end() > expiredBefore.get() && !files.panes().index().hasFile(minute)) {
                 heldBefore = isMissing ? heldBefore : held;
                 if (RetainedTotals.hasLostRecords(minute, horizon)) {
                     isMissing |= (asksAgain || !files.givenUp().contains(minute)) && !recover(minute);

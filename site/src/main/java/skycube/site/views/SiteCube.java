@@ -419,6 +419,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         }
     }
 
+    /** For a node that takes no entries since its disk is full, and hears from its peers what has expired. Safe for any thread. */
+    public void expireRetainedTotals(long before) {
+        retainer.expire(before);
+    }
+
     /** While the totals are being worked on, their memory is given as it was last seen. */
     public Stats stats() {
         eventQueue.inTurnIfFree(() -> memoryBytes = live.memoryBytes());

@@ -51,6 +51,18 @@ class RetainedTotalsTest {
     }
 
     @Test
+    void aNodeThatTakesNoEntriesDeletesThoseThatHaveExpiredAtItsPeers() {
+        fallBehind();
+        long bytes = third.cube.stats().retainedBytes();
+
+        third.cube.expireRetainedTotals(STUCK_AT + 10 * MINUTE + 5_000);
+        site.live(5_000);
+
+        assertThat(third.cube.stats().retainedBytes()).isLessThan(bytes);
+        assertThat(retainedFile(third)).startsWith("retained-" + (STUCK_AT + 10 * MINUTE));
+    }
+
+    @Test
     void theyBeginInTheMiddleOfAMinuteIfItsFirstRecordsHadExpired() {
         site.live(20_000);
         long keptFrom = site.records.keptFrom();
