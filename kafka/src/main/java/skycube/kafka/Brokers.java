@@ -75,17 +75,18 @@ record Brokers(Admin admin) implements AutoCloseable {
         }
     }
 
-    /** It is false if there is no such topic, or this client may not see its settings. */
-    boolean isKnownToBeCompacted(String name) {
+    /** Empty if there is no such topic, or this client may not see its settings. */
+    Optional<Boolean> isCompacted(String name) {
         try {
             return await(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, name)))
                             .all())
                     .values()
                     .stream()
-                    .anyMatch(config -> config.get("cleanup.policy") instanceof ConfigEntry policy
+                    .findAny()
+                    .map(config -> config.get("cleanup.policy") instanceof ConfigEntry policy
                             && String.valueOf(policy.value()).contains("compact"));
         } catch (UnknownTopicOrPartitionException | AuthorizationException | UnsupportedVersionException _) {
-            return false;
+            return Optional.empty();
         }
     }
 

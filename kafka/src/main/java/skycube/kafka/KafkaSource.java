@@ -234,8 +234,8 @@ public final class KafkaSource implements AutoCloseable {
                 }
 
                 @Override
-                public boolean isCompacted() {
-                    return brokers.isKnownToBeCompacted(options.topic());
+                public boolean mayBeCompacted() {
+                    return brokers.isCompacted(options.topic()).orElse(true);
                 }
 
                 @Override

@@ -54,7 +54,7 @@ final class PartitionSender {
         /** See {@link RejectedTopic#wasSeenWith}. */
         boolean isKept(RejectedRecord record);
 
-        boolean isCompacted();
+        boolean mayBeCompacted();
 
         void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader);
     }
@@ -183,7 +183,7 @@ final class PartitionSender {
             if (conflict.newest() != progress.batchEnd()) {
                 return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
             }
-            boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.isCompacted();
+            boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.mayBeCompacted();
             return isWhole && !wasCompacted
                     ? Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress))
                     : new Outcome(

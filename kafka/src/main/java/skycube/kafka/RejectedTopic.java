@@ -42,7 +42,7 @@ final class RejectedTopic {
     }
 
     void requireNotCompacted() {
-        if (brokers.isKnownToBeCompacted(name)) {
+        if (brokers.isCompacted(name).orElse(false)) {
             throw new ShipperStopException(
                     name
                             + " is compacted, and would keep only one record of each key. Set its cleanup.policy to delete, or give another --rejected-topic");

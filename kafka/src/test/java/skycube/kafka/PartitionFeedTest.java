@@ -298,7 +298,7 @@ class PartitionFeedTest {
             }
 
             @Override
-            public boolean isCompacted() {
+            public boolean mayBeCompacted() {
                 return true;
             }
 
