@@ -16,6 +16,6 @@
 A record is not kept again if the rejected topic has its origin and value among its newest 200,000.
 
 **Cost.** The search grows with the square of the batch. On three crowded cores, with only the JVM's quick compiler, a run with a batch of 54 records took 11 s, and one with 9,000 took 385 s.
-Trying full batches and the starts of milliseconds first made that SEARCH s. A site of 0.2.0 tells no lease's number, so a partition without a saved record is read from its beginning.
+Trying full batches and the starts of milliseconds first made that 8 s, in one run. A site of 0.2.0 tells no lease's number, so a partition without a saved record is read from its beginning.
 
 **Tests.** `KafkaSourceTest.aDeletedGroupOfTheLastReleaseLosesNoRecordAndKeepsNoneTwice`, which fails without the fix, and `ProgressTest`.
