@@ -1,5 +1,7 @@
 package skycube.cube;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -16,48 +18,57 @@ public final class Slab {
     private static final long OBJECT_BYTES = 48;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+    private static final SpilledBytes NOT_SPILLED = new SpilledBytes(MemorySegment.NULL);
+
     static final Slab EMPTY = new Slab(0);
 
     private final byte @Nullable [] heap;
     /** It is empty for a slab on the heap. */
-    private final MemorySegment segment;
+    private final SpilledBytes spilled;
 
     Slab(long bytes) {
         MemorySegment mapped = SlabPlacement.current().map(bytes);
         byte[] array = mapped == null ? new byte[(int) bytes] : null;
         heap = array;
-        segment = mapped != null ? mapped : MemorySegment.NULL;
+        spilled = mapped != null ? new SpilledBytes(mapped) : NOT_SPILLED;
     }
 
     Slab(MemorySegment mapped) {
+        this(new SpilledBytes(mapped, mapped));
+    }
+
+    private Slab(SpilledBytes spilled) {
         heap = null;
-        segment = mapped;
+        this.spilled = spilled;
+    }
+
+    /** The slab that takes the place of this one, whose bytes have been copied from the heap to that mapping. */
+    Slab movedTo(MemorySegment mapped) {
+        return new Slab(new SpilledBytes(mapped, MemorySegment.ofArray(requireNonNull(heap))));
     }
 
     long size() {
-        return heap != null ? heap.length : segment.byteSize();
+        return heap != null ? heap.length : spilled.size();
     }
 
     /** What it takes of the heap, with its objects. */
     long heapBytes() {
-        return OBJECT_BYTES + (heap != null ? heap.length : 0);
+        return OBJECT_BYTES + (heap != null ? heap.length : spilled.heapBytes());
     }
 
     long word(long index) {
-        return heap != null
-                ? (long) LONGS.get(heap, (int) index << 3)
-                : segment.getAtIndex(ValueLayout.JAVA_LONG, index);
+        return heap != null ? (long) LONGS.get(heap, (int) index << 3) : spilled.word(index);
     }
 
     byte byteAt(long at) {
-        return heap != null ? heap[(int) at] : segment.get(ValueLayout.JAVA_BYTE, at);
+        return heap != null ? heap[(int) at] : spilled.checked(at, at + 1).get(ValueLayout.JAVA_BYTE, at);
     }
 
     void setWord(long index, long value) {
         if (heap != null) {
             LONGS.set(heap, (int) index << 3, value);
         } else {
-            segment.setAtIndex(ValueLayout.JAVA_LONG, index, value);
+            spilled.setWord(index, value);
         }
     }
 
@@ -75,7 +86,7 @@ public final class Slab {
         if (heap != null) {
             System.arraycopy(source, from, heap, (int) at, length);
         } else {
-            MemorySegment.copy(source, from, segment, ValueLayout.JAVA_BYTE, at, length);
+            spilled.write(at, MemorySegment.ofArray(source), from, length);
         }
     }
 
@@ -83,7 +94,7 @@ public final class Slab {
         if (heap != null) {
             System.arraycopy(heap, (int) at, target, from, length);
         } else {
-            MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, at, target, from, length);
+            MemorySegment.copy(spilled.checked(at, at + length), ValueLayout.JAVA_BYTE, at, target, from, length);
         }
     }
 
@@ -91,6 +102,7 @@ public final class Slab {
         if (heap != null) {
             return Arrays.equals(heap, (int) at, (int) at + length, other, from, from + length);
         }
+        MemorySegment segment = spilled.checked(at, at + length);
         return MemorySegment.mismatch(segment, at, at + length, MemorySegment.ofArray(other), from, from + length) < 0;
     }
 
@@ -99,7 +111,8 @@ public final class Slab {
         if (heap != null) {
             return Arrays.compareUnsigned(heap, (int) from, (int) to, heap, (int) otherFrom, (int) otherTo);
         }
-        long at = MemorySegment.mismatch(segment, from, to, segment, otherFrom, otherTo);
+        MemorySegment segment = spilled.checked(from, to);
+        long at = MemorySegment.mismatch(segment, from, to, spilled.checked(otherFrom, otherTo), otherFrom, otherTo);
         if (at < 0 || from + at == to || otherFrom + at == otherTo) {
             return Long.compare(to - from, otherTo - otherFrom);
         }
@@ -126,13 +139,11 @@ public final class Slab {
         var larger = new Slab(bytes);
         if (heap != null) {
             larger.write(0, heap, 0, heap.length);
+        } else if (larger.heap != null) {
+            read(0, larger.heap, 0, (int) size());
         } else {
-            MemorySegment.copy(segment, 0, larger.whole(), 0, size());
+            larger.spilled.write(0, spilled.checked(0, size()), 0, size());
         }
         return larger;
-    }
-
-    private MemorySegment whole() {
-        return heap != null ? MemorySegment.ofArray(heap) : segment;
     }
 }

@@ -1,0 +1,160 @@
+package skycube.cube;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * The mapped bytes of a {@link Slab} that has spilled, with a checksum on the heap for each page. The operating system writes such pages
+ * to the disk and reads them back without a sign, so damage to the disk would otherwise change keys and totals.
+ *
+ * <p>Each write updates its page's checksum, which is a sum over the page's words. A page is checked when it is first used in each
+ * {@linkplain #beginRound round}. One thread may write at a time, while others read.
+ */
+public final class SpilledBytes {
+    private static final int PAGE_BITS = 12;
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
+    private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final AtomicInteger ROUND = new AtomicInteger();
+    private static volatile Consumer<CorruptException> damageListener = _ -> {};
+
+    private final MemorySegment segment;
+    /** By page, the round in which it was last checked. */
+    private final int[] checkedIn;
+    /** Two for each page: its checksum, and a counter that is odd while the page is being written. */
+    private final long[] states;
+
+    /** @param zeroed mapped bytes that are all 0 */
+    SpilledBytes(MemorySegment zeroed) {
+        segment = zeroed;
+        checkedIn = new int[pageOf(zeroed.byteSize()) + 1];
+        states = new long[2 * checkedIn.length];
+        Arrays.fill(checkedIn, ROUND.get());
+    }
+
+    /** @param mapped bytes that equal the original. They are not read, so their pages stay out of memory. */
+    SpilledBytes(MemorySegment mapped, MemorySegment original) {
+        this(mapped);
+        for (int page = 0; page < checkedIn.length; page++) {
+            states[2 * page] = checksum(original, startOf(page), startOf(page + 1));
+        }
+    }
+
+    /** Has every page of the process checked again before its next use. Call it more often than a page can go to the disk and back. */
+    public static void beginRound() {
+        ROUND.incrementAndGet();
+    }
+
+    /** The listener is told of a damaged page before the exception is thrown. */
+    public static void onDamage(Consumer<CorruptException> listener) {
+        damageListener = listener;
+    }
+
+    long size() {
+        return segment.byteSize();
+    }
+
+    long heapBytes() {
+        return (long) checkedIn.length * (Integer.BYTES + 2 * Long.BYTES);
+    }
+
+    /** All the bytes, of which the caller may read that range. */
+    MemorySegment checked(long from, long to) {
+        for (int page = pageOf(from); startOf(page) < to; page++) {
+            check(page);
+        }
+        return segment;
+    }
+
+    long word(long index) {
+        check(pageOf(index << 3));
+        return segment.getAtIndex(WORD, index);
+    }
+
+    void setWord(long index, long value) {
+        int page = pageOf(index << 3);
+        beginWrite(page);
+        long before = segment.getAtIndex(WORD, index);
+        segment.setAtIndex(WORD, index, value);
+        endWrite(page, term(index, value) - term(index, before));
+    }
+
+    void write(long at, MemorySegment source, long from, long length) {
+        for (long start = at, end; start < at + length; start = end) {
+            int page = pageOf(start);
+            end = Math.min(at + length, startOf(page + 1));
+            beginWrite(page);
+            long before = checksum(segment, start, end);
+            MemorySegment.copy(source, from + start - at, segment, start, end - start);
+            endWrite(page, checksum(segment, start, end) - before);
+        }
+    }
+
+    private void beginWrite(int page) {
+        check(page);
+        LONGS.setOpaque(states, 2 * page + 1, states[2 * page + 1] | 1);
+        VarHandle.storeStoreFence();
+    }
+
+    private void endWrite(int page, long change) {
+        states[2 * page] += change;
+        LONGS.setRelease(states, 2 * page + 1, states[2 * page + 1] + 1);
+    }
+
+    private void check(int page) {
+        if (checkedIn[page] != ROUND.getOpaque()) {
+            checkAnew(page);
+        }
+    }
+
+    /** A difference proves nothing if another thread has written meanwhile. That thread has then checked the page itself. */
+    private void checkAnew(int page) {
+        int round = ROUND.get();
+        long writes = (long) LONGS.getAcquire(states, 2 * page + 1);
+        long expected = states[2 * page];
+        long found = checksum(segment, startOf(page), startOf(page + 1));
+        VarHandle.loadLoadFence();
+        if (found == expected) {
+            checkedIn[page] = round;
+        } else if (writes % 2 == 0 && writes == (long) LONGS.getAcquire(states, 2 * page + 1)) {
+            var damage = new CorruptException(
+                    "the disk has changed page %d of a spill file: expected the checksum %x, found %x"
+                            .formatted(page, expected, found));
+            damageListener.accept(damage);
+            throw damage;
+        }
+    }
+
+    /** The sum over the words that have a byte in that range. */
+    private static long checksum(MemorySegment bytes, long from, long to) {
+        long wholeWords = bytes.byteSize() >>> 3;
+        long end = Math.min(wholeWords, (to + 7) >>> 3);
+        long sum = 0;
+        for (long index = from >>> 3; index < end; index++) {
+            sum += term(index, bytes.getAtIndex(WORD, index));
+        }
+        long rest = 0;
+        for (long at = wholeWords << 3; to > wholeWords << 3 && at < bytes.byteSize(); at++) {
+            rest = rest << 8 | Byte.toUnsignedLong(bytes.get(ValueLayout.JAVA_BYTE, at));
+        }
+        return sum + term(wholeWords, rest);
+    }
+
+    /** It is 0 for a word that is 0, and differs for any two words at one index. So a change within one word is always noticed. */
+    private static long term(long index, long word) {
+        long product = (word ^ word >>> 32) * ((2 * index + 1) * 0x9E3779B97F4A7C15L);
+        return product ^ product >>> 32;
+    }
+
+    private static int pageOf(long at) {
+        return (int) (at >>> PAGE_BITS);
+    }
+
+    private static long startOf(int page) {
+        return (long) page << PAGE_BITS;
+    }
+}
