@@ -102,7 +102,7 @@ final class ClaimCarryOver {
     }
 
     /** A site that has gone back to an earlier log has forgotten its votes too. */
-    private List<String> trusted(Map<String, FinalWindowClaims> byVoter) {
+    List<String> trusted(Map<String, FinalWindowClaims> byVoter) {
         return byVoter.keySet().stream()
                 .filter(site -> links.sites().get(site).fork().isEmpty()
                         && links.membership().finalsHeldAfter(site).isEmpty())

@@ -124,7 +124,8 @@ public final class FleetManager {
         return outdated.isEmpty()
                 ? "only an edit asks for a change"
                 : "it is outdated: the cluster has already replaced its value for " + String.join(" and ", outdated)
-                        + ". If the edit is meant, give a value that the cluster has not had";
+                        + ". If the edit is meant, give a value that the cluster has not had. To go back to a region,"
+                        + " change nothing else in that step";
     }
 
     public void logWarnings(Now now) {

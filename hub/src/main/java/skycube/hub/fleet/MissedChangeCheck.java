@@ -17,6 +17,7 @@ import skycube.wire.FleetSite;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.Quorum;
 
 /**
  * Decides whether this hub may have missed an <em>override</em>: a change of the fleet that wrote off absent voters
@@ -34,8 +35,14 @@ final class MissedChangeCheck {
     private static final byte[] KEY = StoreTable.UNPROVED_FLEET.prefix();
 
     private static final long ASK_MILLIS = 700;
-    /** Answers that use {@code region} wait this long for voters to say whether they have accepted a new one. */
+    /** Answers that use {@code region} wait this long for the voters beyond a quorum to say whether they have accepted a new one. */
     private static final long PATIENCE_MILLIS = 3_000;
+
+    /**
+     * A new region holds from at most this long after its proposal. Until then the other hub may have it accepted without asking whether
+     * this one still remembers its consent.
+     */
+    private static final long CONSENT_MILLIS = 15_000;
 
     private final Store store;
     private final RandomGenerator random;
@@ -49,6 +56,7 @@ final class MissedChangeCheck {
     private final Set<String> replied = new HashSet<>();
 
     private long claimId;
+    private long startedAt = Long.MAX_VALUE;
     private long firstAskedAt;
     private long fleetDigest;
     private long askedAt = Now.LONG_AGO;
@@ -109,11 +117,17 @@ final class MissedChangeCheck {
         }
         boolean hasHeardSites = hasHeardEverySite(active.get(), now);
         boolean isVouchedForByPeer = peer.filter(HubState::vouches).isPresent();
-        if (isSecondHand && (isVouchedForByPeer || (areVotersUnfenced(active, now) && hasHeardSites))) {
+        startedAt = Math.min(startedAt, now.elapsed());
+        boolean mayAsk = knowsRegions
+                || peer.isPresent()
+                || links.peer().name().isEmpty()
+                || now.since(startedAt) >= CONSENT_MILLIS;
+        if (isSecondHand && (isVouchedForByPeer || (mayAsk && areVotersUnfenced(active, now) && hasHeardSites))) {
             isSecondHand = false;
             store.write(List.of(new Store.Delete(KEY)));
         }
-        knowsRegions |= (hasHeardSites || peer.isPresent()) && (!isSecondHand || hasAskedLongEnough(active.get(), now));
+        knowsRegions |= (hasHeardSites || peer.isPresent())
+                && (!isSecondHand || hasAskedEnoughVoters(active, peer.isPresent(), now));
     }
 
     /** The sites that would still have to be heard if that fleet were in force. */
@@ -125,8 +139,16 @@ final class MissedChangeCheck {
                         .toList();
     }
 
-    private boolean hasAskedLongEnough(Fleet fleet, Now now) {
-        return replied.containsAll(fleet.voters()) || now.since(firstAskedAt) >= PATIENCE_MILLIS;
+    /**
+     * A quorum has a voter that has accepted whatever is decided. If the other hub is unheard, it may still have a fenced voter accept
+     * something, so only the unfenced ones count then.
+     */
+    private boolean hasAskedEnoughVoters(ActiveFleet active, boolean hearsPeer, Now now) {
+        List<String> voters = active.get().voters();
+        Set<String> counted = hearsPeer || links.peer().name().isEmpty() ? replied : unfenced;
+        return fleetDigest == active.digest()
+                && counted.size() >= Quorum.forClaims(voters.size())
+                && (replied.containsAll(voters) || now.since(firstAskedAt) >= PATIENCE_MILLIS);
     }
 
     /** It asks those that have yet to say so. */

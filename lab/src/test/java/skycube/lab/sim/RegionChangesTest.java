@@ -21,7 +21,6 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
-import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
@@ -325,10 +324,117 @@ class RegionChangesTest {
     }
 
     @Test
-    @KnownBug(value = "no node in reach knows of the proposal", failsWith = "to contain only")
-    void emptiedHubsAlsoAllowForWhatOnlyAnAbsentVoterHasAccepted() {
+    void whatOnlyAnAbsentVoterHasAcceptedLapsesOnceEmptiedHubsHaveAnsweredWithoutIt() {
         emptyHubsOnceAcceptedBy("s0");
         hubs.separate("s0", "east", "west");
+        hubs.run(30);
+        long start = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+        assertThat(answer("labelled", start).sites()).hasSize(1);
+
+        motions.loseNone();
+        hubs.join("s0", "east", "west");
+        hubs.run(60);
+
+        assertFinals("r0", start, start + 10_000);
+    }
+
+    @Test
+    void itAlsoLapsesIfTheVotersThatHadNotAcceptedItAreWrittenOff() {
+        emptyHubsOnceAcceptedBy("s0");
+        hubs.separate("s0", "east", "west");
+        hubs.run(30);
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.run(20);
+
+        motions.loseNone();
+        hubs.join("s0", "east", "west");
+        hubs.run(20);
+        long from = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+        List.of("s1", "s2").forEach(site -> hubs.call(EAST, (hub, now) -> hub.writeOff(site, from, now)));
+
+        assertThat(hubs.hub(EAST).fleet().voters()).containsExactly("s0");
+        assertThat(changes()).isEmpty();
+    }
+
+    @Test
+    void anEmptiedHubDoesNotGoByTheOldRegionWhileTheOtherCanStillHaveTheNewOneAccepted() {
+        motions.lose(VoteRequest.Fence.class);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).setFile(moved);
+        var hasConsented = new AtomicBoolean();
+        hubs.world().network().addTap((from, _, bytes, _) -> {
+            hasConsented.compareAndSet(false, MessageCodec.decode(bytes) instanceof FleetMessage.Consent);
+            if (from.equals("west") && LostMotions.requestIn(bytes).orElse(null) instanceof VoteRequest.Accept) {
+                List.of("s0", "s1", "s2").forEach(site -> hubs.world().network().cut(site, "west"));
+                motions.lose(VoteRequest.Fence.class);
+            }
+        });
+        hubs.machine(WEST).start();
+        hubs.runWhile(() -> !hasConsented.get());
+        hubs.run(1);
+        hubs.separate("west", "east");
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.run(7);
+        motions.loseNone();
+        hubs.run(20);
+        long start = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+
+        AnswerReply reply = hubs.call(EAST, (hub, now) -> hub.answer("labelled", start, null, now));
+        motions.loseNone();
+        hubs.reconnect(WEST);
+        motions.loseNone();
+        hubs.reconnect(WEST);
+
+        assertThat(changes()).singleElement().matches(change -> change.from() <= start);
+        assertThat(reply instanceof AnswerReply.Found(Answer shown) ? shown.sites() : List.of())
+                .as("the sites that were shown under the old region")
+                .isEmpty();
+    }
+
+    @Test
+    void goingBackBesideAnotherEditIsReportedAndWorksInAStepOfItsOwn() {
+        restart(EAST, moved);
+        restart(WEST, moved);
+        ClusterLayout bothMoved = TopologyEdits.withOtherRegion(moved, "s2");
+        restart(WEST, bothMoved);
+        ClusterLayout movedBack = TopologyEdits.withOtherRegion(bothMoved, "s1");
+
+        restart(EAST, movedBack);
+
+        assertThat(changes()).hasSize(1);
+        assertThat(hubs.status(EAST).warnings())
+                .singleElement()
+                .asString()
+                .contains("the region of s1", "change nothing else", "restart this hub once with the fleet's");
+
+        restart(EAST, bothMoved);
+        restart(EAST, movedBack);
+
+        assertThat(changes()).map(FleetSite.RegionChange::region).containsExactly("r1", "r0");
+    }
+
+    @Test
+    void emptiedHubsThatMeetBeforeTheyHearASiteAlsoLearnWhatIsInDoubt() {
+        emptyHubsOnceAcceptedBy("s0", "s1", "s2");
+        List.of("east", "west").forEach(hub -> hubs.separate(hub, "s0", "s1", "s2"));
+        hubs.run(10);
+        List.of("east", "west").forEach(hub -> hubs.join(hub, "s0", "s1", "s2"));
+
+        assertRegionStaysInDoubtAt(EAST);
+    }
+
+    @Test
+    void emptiedHubsAnswerByRegionOnlyOnceAQuorumHasSaidWhatItHasAccepted() {
+        emptyHubsOnceAcceptedBy("s0", "s1");
+        List.of("east", "west").forEach(hub -> hubs.separate(hub, "s0", "s1"));
+        hubs.run(30);
+        long start = now() / SLIDE_MILLIS * SLIDE_MILLIS;
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.answer("labelled", start, null, now)))
+                .isInstanceOf(AnswerReply.NotYet.class);
+        assertThat(answer("count", start).missing()).containsExactly("s1");
+
+        hubs.join("s1", "east", "west");
 
         assertRegionStaysInDoubtAt(EAST);
     }
