@@ -2,6 +2,7 @@ package skycube.hub.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import skycube.wire.FleetMotion;
 import skycube.wire.VoteReply;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.Quorum;
 
 /**
  * Has the sites vote on what the hubs have agreed. It also ends a vote that either hub has left unfinished, since no final can
@@ -107,7 +109,14 @@ final class FleetProposer {
             fence = Optional.of(ballot);
             consent.onNewBallot();
             attempt = new PaxosRound(
-                    active, ballot, electorate(), claims::areKnownTo, links.voters(), parts.signer(), now);
+                    active,
+                    ballot,
+                    electorate(),
+                    claims::areKnownTo,
+                    this::isUndecidedMove,
+                    links.voters(),
+                    parts.signer(),
+                    now);
         }
         if (attempt != null
                 && open.consent()
@@ -173,6 +182,23 @@ final class FleetProposer {
                 next,
                 check.isSure(),
                 links.membership().diskLosses().atEitherHub());
+    }
+
+    /**
+     * Whether an accepted successor gives a site a new region, but cannot have been decided. Paxos then lets a ballot drop it, and it must:
+     * hubs that lost their disks may have heard a quorum that lacked it, and have answered by the old region since. If that quorum is now
+     * being written off, this hub's own answers show that it has heard one.
+     *
+     * @param without the fenced voters that have not accepted it
+     */
+    private boolean isUndecidedMove(Fleet next, Map<String, FinalWindowClaims> without) {
+        Fleet fleet = active.get();
+        var lacking = new HashSet<>(claims.trusted(without));
+        if (check.knowsRegions() && open.versions().stream().noneMatch(next::hasTermsOf)) {
+            lacking.addAll(electorate().overridden());
+        }
+        return next.regionChanges() != fleet.regionChanges()
+                && lacking.size() >= Quorum.forClaims(fleet.voters().size());
     }
 
     /** A version that changes nothing need carry no claims, since it has the same voters, and those keep theirs. */

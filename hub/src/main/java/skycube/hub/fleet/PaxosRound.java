@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,10 +44,14 @@ final class PaxosRound {
 
     private final Electorate electorate;
     private final Predicate<Map<String, FinalWindowClaims>> knowAllClaims;
+    private final BiPredicate<Fleet, Map<String, FinalWindowClaims>> mayDrop;
     private final FleetMotion fence;
     private final long beganAt;
     /** By voter, the claims that it held when it granted the fence. */
     private final Map<String, FinalWindowClaims> fenced = new TreeMap<>();
+
+    /** By voter, the successor that it had accepted when it granted the fence. */
+    private final Map<String, Fleet> acceptedBefore = new TreeMap<>();
 
     private final Set<String> accepting = new TreeSet<>();
     private Optional<FleetMotion> acceptedEarlier = Optional.empty();
@@ -59,16 +64,21 @@ final class PaxosRound {
     private VoteRequest request;
     private long sentAt = Now.LONG_AGO;
 
-    /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
+    /**
+     * @param knowAllClaims whether the voters that hold those claims are enough to know of every claim
+     * @param mayDrop whether an accepted successor binds no ballot, given the voters that have not accepted it
+     */
     PaxosRound(
             ActiveFleet active,
             Ballot ballot,
             Electorate electorate,
             Predicate<Map<String, FinalWindowClaims>> knowAllClaims,
+            BiPredicate<Fleet, Map<String, FinalWindowClaims>> mayDrop,
             VoterLinks links,
             CatalogSigner signer,
             Now now) {
 
+        this.mayDrop = mayDrop;
         this.links = links;
         this.signer = signer;
         this.knowAllClaims = knowAllClaims;
@@ -98,6 +108,7 @@ final class PaxosRound {
             accepting.add(site);
         } else if (vote.accepted().map(this::isGenuine).orElse(true)) {
             fenced.put(site, vote.claims());
+            vote.accepted().flatMap(FleetMotion::next).ifPresent(next -> acceptedBefore.put(site, next));
             acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
                     .flatMap(Optional::stream)
                     .max(Comparator.comparing(FleetMotion::ballot));
@@ -112,9 +123,11 @@ final class PaxosRound {
      */
     Optional<Fleet> poll(Function<Map<String, FinalWindowClaims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
         if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
-            chosen = acceptedEarlier.flatMap(FleetMotion::next).or(() -> Optional.of(choice.apply(fenced)));
+            Optional<Fleet> binding =
+                    acceptedEarlier.flatMap(FleetMotion::next).filter(next -> !mayDrop.test(next, fencedWithout(next)));
+            chosen = binding.or(() -> Optional.of(choice.apply(fenced)));
             chosenAt = now.elapsed();
-            if (acceptedEarlier.isEmpty()) {
+            if (binding.isEmpty()) {
                 unaware.addAll(chosen.orElseThrow().sitesRetiringSoonerThanIn(present));
             }
             beginNextPhase();
@@ -129,6 +142,12 @@ final class PaxosRound {
     /** Whether a site has failed to note its own retirement in time. Only another ballot can then end the vote. */
     boolean isStuckAtRetiringSite(Now now) {
         return !unaware.isEmpty() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
+    }
+
+    private Map<String, FinalWindowClaims> fencedWithout(Fleet next) {
+        var others = new TreeMap<>(fenced);
+        others.keySet().removeIf(voter -> next.equals(acceptedBefore.get(voter)));
+        return others;
     }
 
     private void beginNextPhase() {
