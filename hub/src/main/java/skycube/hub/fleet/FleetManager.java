@@ -18,8 +18,6 @@ import skycube.wire.TopologyRefusedException;
 public final class FleetManager {
     private static final Logger LOG = LoggerFactory.getLogger(FleetManager.class);
     private static final byte[] LAST_FILE_KEY = StoreTable.LAST_TOPOLOGY.prefix();
-    private static final String HOW_TO_ASK =
-            ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
 
     private final String self;
     private final Fleet file;
@@ -105,7 +103,13 @@ public final class FleetManager {
                                         whyFileDiffers(now),
                                         active.get().version(),
                                         String.join("; ", differences),
-                                        isRequestSettled && refusal.isEmpty() ? HOW_TO_ASK : ""));
+                                        isRequestSettled && refusal.isEmpty() ? howToAsk() : ""));
+    }
+
+    private String howToAsk() {
+        return edits.keepsLessByOldValue(active.get())
+                ? ". An old value never shortens `retention.finals` or a site's service: for that, give one that the cluster has not had"
+                : ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
     }
 
     private String whyFileDiffers(Now now) {

@@ -98,6 +98,14 @@ record TopologyFileEdits(Fleet last, Fleet file) {
                         notToGoBackIn(fleet));
     }
 
+    /** Whether the file has a replaced value to which no order of restarts goes back. */
+    boolean keepsLessByOldValue(Fleet fleet) {
+        Set<String> settings = keepingLessThan(fleet);
+        return FleetSettings.of(file).entrySet().stream()
+                .anyMatch(value -> settings.contains(value.getKey())
+                        && fleet.history().hasReplaced(value.getKey(), value.getValue()));
+    }
+
     /** A file that has a replaced region beside a new edit is an old copy in which only that edit was meant. */
     private Set<String> notToGoBackIn(Fleet fleet) {
         Set<String> settings = keepingLessThan(fleet);

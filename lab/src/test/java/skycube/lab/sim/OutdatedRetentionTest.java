@@ -39,6 +39,18 @@ class OutdatedRetentionTest {
     }
 
     @Test
+    void theStatusSuggestsNoRestartsForGoingBackToAShorterRetention() {
+        var hubs = TwoHubs.countingAll();
+        hubs.keepFinalsFor(Duration.ofDays(62));
+
+        assertThat(hubs.status(WEST).warnings())
+                .singleElement()
+                .asString()
+                .contains("give one that the cluster has not had")
+                .doesNotContain("restart this hub");
+    }
+
+    @Test
     void aHubThatIsRestoredWithTheOnlySiteExpiresNothingAtTheOtherHub() {
         TwoHubs hubs = clusterWithShortRetention(1);
         SimulatedHubStore backup = hubs.machine(EAST).copyOfDisk();
