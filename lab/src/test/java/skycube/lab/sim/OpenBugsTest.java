@@ -65,6 +65,24 @@ class OpenBugsTest {
     }
 
     @Test
+    @KnownBug(value = "emptied hubs make no final while a site is away", failsWith = "the reply to after")
+    void afterAFinalIsAnsweredByEmptiedHubsWhileAnotherSiteIsAway() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        hubs.put(EAST, "q", COUNT + " WHERE site = 's0'");
+        hubs.runUntil(50);
+        Answer shown = hubs.answer(EAST, "q", 25);
+        assertThat(shown.isFinal()).isTrue();
+        hubs.stopSite(2);
+        List.of(EAST, TwoHubs.WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
+        hubs.run(40);
+        assertThat(hubs.answer(EAST, "q", 25).sites()).isEqualTo(shown.sites());
+
+        AnswerReply next = hubs.call(EAST, (hub, now) -> hub.answer("q", TwoHubs.at(25), shown.revision(), now));
+
+        assertThat(next).as("the reply to after").isInstanceOf(AnswerReply.Found.class);
+    }
+
+    @Test
     @KnownBug(value = "both machines that had the query are gone", failsWith = "the acknowledged query")
     void aNewQueryOutlastsTheHubAndTheSiteThatHadIt() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
