@@ -42,8 +42,10 @@ public sealed interface FleetMessage extends Message {
      * @param vouches whether the sender has missed no change of the fleet, and knows of none that is under way
      * @param claimant see {@link FinalWindowClaims}
      * @param undecided the successors of that version to which both hubs have agreed
+     * @param knowsRegions whether those include every one that can still give a site a new region
      */
-    record HubState(long fleetDigest, boolean vouches, long claimant, List<Fleet> undecided) implements AboutFleet {}
+    record HubState(long fleetDigest, boolean vouches, long claimant, List<Fleet> undecided, boolean knowsRegions)
+            implements AboutFleet {}
 
     /** A hub that has no session with the other asks whether it was removed, on a connection that has no session either. */
     record MembershipWanted() implements FleetMessage {}

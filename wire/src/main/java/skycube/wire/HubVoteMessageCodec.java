@@ -29,6 +29,7 @@ public final class HubVoteMessageCodec {
         return Proto.HubState.newBuilder()
                 .setFleetDigest(state.fleetDigest())
                 .setVouches(state.vouches())
+                .setKnowsRegions(state.knowsRegions())
                 .setClaimant(state.claimant())
                 .addAllUndecidedFleets(state.undecided().stream()
                         .map(fleet -> ControlMessageCodec.bytesOf(fleet::write))
@@ -43,6 +44,6 @@ public final class HubVoteMessageCodec {
                 .map(ControlMessageCodec::reader)
                 .map(FleetFormat::read)
                 .toList();
-        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided);
+        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided, in.getKnowsRegions());
     }
 }

@@ -102,8 +102,8 @@ final class CatchUpAnswerGate {
         }
         if (!knowsRegions && pending.sharedPlan().plan().usesRegion()) {
             return Optional.of(
-                    "this hub may have missed a change of region. It must first hear the other hub, or every site"
-                            + " in service");
+                    "this hub may have missed a change of region. It must first hear every site in service, or else the other"
+                            + " hub. If that hub's disk may be old too, it takes a quorum of the sites as well");
         }
         if (mayFallToPeersFinal(pending)) {
             return Optional.of(

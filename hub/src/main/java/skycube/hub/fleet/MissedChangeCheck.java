@@ -126,6 +126,7 @@ final class MissedChangeCheck {
             isSecondHand = false;
             store.write(List.of(new Store.Delete(KEY)));
         }
+        knowsRegions |= peer.filter(HubState::knowsRegions).isPresent();
         knowsRegions |= (hasHeardSites || peer.isPresent())
                 && (!isSecondHand || hasAskedEnoughVoters(active, peer.isPresent(), now));
     }

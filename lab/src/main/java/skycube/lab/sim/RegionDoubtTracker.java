@@ -12,6 +12,7 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.MessageCodec;
+import skycube.wire.vote.Quorum;
 
 /**
  * Knows when one hub cannot tell the sites' regions. The promises then exempt its answers that use {@code region} from the time limits.
@@ -22,6 +23,9 @@ final class RegionDoubtTracker implements Network.Tap {
 
     /** Hubs that have heard each other for this long have the same fleet, and have asked the voters about its successor. */
     private static final long MEETING_MILLIS = 5_000;
+
+    /** A site that is in reach speaks at least this often. */
+    private static final long PULSE_MILLIS = 4_500;
 
     /** A new region for one site, which a hub has proposed for the successor of that version. */
     private static final class ProposedRegion {
@@ -52,7 +56,7 @@ final class RegionDoubtTracker implements Network.Tap {
         world.timeline().every(LOOK_MILLIS, this::look);
     }
 
-    /** Whether the hub has lately run on a disk that may be old, and had not met the other hub since its start. */
+    /** Whether the hub has lately run on a disk that may be old, and had not met the other hub since its start with a way to learn of open votes. */
     boolean mayHaveMissedChange() {
         return isRecent(unconfirmedAt);
     }
@@ -85,7 +89,9 @@ final class RegionDoubtTracker implements Network.Tap {
 
     private void look() {
         long now = world.timeline().now();
-        if (hub.serving().isEmpty() || !world.hubs().stream().allMatch(SimulatedHub::hearsOtherHub)) {
+        if (hub.serving().isEmpty()
+                || !world.hubs().stream().allMatch(SimulatedHub::hearsOtherHub)
+                || !canLearnOfVotes(now)) {
             apartAt = now;
         } else if (now - apartAt >= MEETING_MILLIS) {
             lifeOfMeeting = hub.machine().life();
@@ -97,6 +103,17 @@ final class RegionDoubtTracker implements Network.Tap {
         proposals.stream()
                 .filter(proposal -> version <= proposal.baseVersion)
                 .forEach(proposal -> proposal.undecidedAt = now);
+    }
+
+    /** If both hubs' disks may be old, only a quorum of the voters can say which new regions have been accepted. */
+    private boolean canLearnOfVotes(long now) {
+        List<String> voters = hub.fleet().map(Fleet::voters).orElse(List.of());
+        long heard = voters.stream()
+                .filter(voter -> world.hubs().stream()
+                        .anyMatch(one -> world.network().deliveredAt(voter, one.name()) > now - PULSE_MILLIS))
+                .count();
+        return world.hubs().stream().anyMatch(one -> one.disk().isKnownCurrent())
+                || heard >= Quorum.forClaims(voters.size());
     }
 
     private boolean isRecent(long time) {
