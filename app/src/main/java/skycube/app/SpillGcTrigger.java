@@ -25,7 +25,7 @@ public final class SpillGcTrigger {
     public static SpillFiles start(Path data, LongSupplier spareBytes) throws IOException {
         var spill = new SpillFiles(Files.createDirectories(data.resolve("spill")), spareBytes, SpillGcTrigger::collect);
         spill.install();
-        SpillDamageGuard.start();
+        SpillDamageGuard.start(spill);
         Thread.ofPlatform().name("spill").daemon().start(() -> {
             for (long check = 1; ; check++) {
                 LockSupport.parkNanos(CHECK_INTERVAL.toNanos());

@@ -33,10 +33,6 @@ public final class Slab {
         spilled = mapped != null ? new SpilledBytes(mapped) : NOT_SPILLED;
     }
 
-    Slab(MemorySegment mapped) {
-        this(new SpilledBytes(mapped, mapped));
-    }
-
     private Slab(SpilledBytes spilled) {
         heap = null;
         this.spilled = spilled;

@@ -76,6 +76,10 @@ public final class SpillFiles {
         return mappedBytes.get() + spareBytes.getAsLong();
     }
 
+    public long mappedBytes() {
+        return mappedBytes.get();
+    }
+
     public boolean isEmpty() {
         return mappedBytes.get() == 0;
     }
@@ -128,7 +132,7 @@ public final class SpillFiles {
                 && leavesMostRoom(end[0])
                 && mapIfEasy(end[0], file -> write(starts.keySet(), file)) instanceof MemorySegment mapped) {
             replacer.accept(slab ->
-                    starts.get(slab) instanceof Long start ? new Slab(mapped.asSlice(start, slab.size())) : slab);
+                    starts.get(slab) instanceof Long start ? slab.movedTo(mapped.asSlice(start, slab.size())) : slab);
             return true;
         }
         return end[0] == 0;
