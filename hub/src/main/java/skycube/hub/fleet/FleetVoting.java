@@ -69,9 +69,9 @@ public final class FleetVoting {
         return check.isSure();
     }
 
-    /** False while the other hub may be going by a newer fleet. */
+    /** False while this hub has no fleet, or may have missed a new region. */
     public boolean knowsRegions() {
-        return check.knowsRegions();
+        return check.knowsRegions() && !active.get().isDraft();
     }
 
     /** Whether a version may have been decided that this hub has not heard of. */
@@ -106,6 +106,9 @@ public final class FleetVoting {
         }
         boolean isExpected = !present.isDraft()
                 && (fleet.hasTermsOf(present) || open.versions().stream().anyMatch(fleet::hasTermsOf));
+        if (present.isDraft()) {
+            check.onFirstFleet();
+        }
         if (!isExpected) {
             onDiskFoundOld(now);
             check.onDiskInDoubt();
@@ -144,7 +147,7 @@ public final class FleetVoting {
             consent.poll(now);
             proposer.poll(now).ifPresent(next -> adopt(next, now));
         }
-        if (check.knowsRegions()) {
+        if (knowsRegions()) {
             shownRegions.advanceTo(links.sites().latestTime(now));
         }
         claims.setMayBeRemoved(links.peer().name().isPresent() && !links.peer().isUp());

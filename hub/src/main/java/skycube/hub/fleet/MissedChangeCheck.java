@@ -96,6 +96,11 @@ final class MissedChangeCheck {
         store.write(List.of(new Store.Put(KEY, new byte[0])));
     }
 
+    /** Call it before a hub without a fleet takes another node's. Two such hubs that have met know only that their files agree. */
+    void onFirstFleet() {
+        knowsRegions = false;
+    }
+
     void onVote(String site, VoteReply.Vote vote) {
         if (vote.id() != claimId || vote.verdict() == VoteReply.Verdict.OTHER_VERSION) {
             return;

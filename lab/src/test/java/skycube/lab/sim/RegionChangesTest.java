@@ -418,7 +418,7 @@ class RegionChangesTest {
     void emptiedHubsThatMeetBeforeTheyHearASiteAlsoLearnWhatIsInDoubt() {
         emptyHubsOnceAcceptedBy("s0", "s1", "s2");
         List.of("east", "west").forEach(hub -> hubs.separate(hub, "s0", "s1", "s2"));
-        hubs.run(10);
+        restart(WEST, moved);
         List.of("east", "west").forEach(hub -> hubs.join(hub, "s0", "s1", "s2"));
 
         assertRegionStaysInDoubtAt(EAST);
