@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.cube.SpillFiles;
 
 /** Runs work for the hub's one thread on other threads. Results return to that thread, in an order that timing does not change. */
 public final class WorkerPool {
@@ -64,7 +65,8 @@ public final class WorkerPool {
 
     /**
      * Repeats a short step in the background until it gives a result, and lets all work that has come meanwhile go first. The
-     * result comes up in a later {@link #collect}. So does a failure, but one of the disk stops the hub.
+     * result comes up in a later {@link #collect}. So does a failure, but one of the disk stops the hub. A lack of room to spill does not,
+     * so the steps may change only tables of their own.
      */
     public <R> void inSteps(
             Supplier<Optional<R>> step,
@@ -81,7 +83,8 @@ public final class WorkerPool {
                 }
             } catch (RuntimeException | Error e) {
                 finished.add(now -> {
-                    if (!(e instanceof RuntimeException failure) || isAboutDisk(e)) {
+                    if (!(e instanceof RuntimeException failure)
+                            || (isAboutDisk(e) && !(e instanceof SpillFiles.NoRoomException))) {
                         throw e;
                     }
                     onFailure.accept(failure, now);
