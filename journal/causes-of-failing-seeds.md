@@ -62,4 +62,13 @@ Eleven failed. They were sorted by their messages, and not traced further.
 | 3003827, 3004172, 4001190, 5000097, 5100624 | `after` a final that the hub cannot make |
 | 4001636, 5000564 | 410 after a write-off. The second has six sites, and probably met the limit of five that a claim names |
 
+They were traced later, on 15ffa7cf, by printing both hubs' state at the failure. The seeds of the first two tables that ran again passed, as did 3000039.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 4001636, 5000564 | [A loss of a disk dated twice, and a site that a claim did not name](write-off-gives-up-too-much.md) | mended |
+| 4000842, 4000861, 5001008 | [A hub that was hidden with one site took a query, and both were given up](refusals-that-were-tried.md#a-new-query-on-two-machines) | `OpenBugsTest.aNewQueryOutlastsTheHubAndTheSiteThatHadIt` |
+| 3003827, 3004172, 4001190, 5000097, 5100624 | Both hubs had lost the final with their disks, and a site was down | `OpenBugsTest.afterAFinalIsAnsweredByEmptiedHubsWhileAnotherSiteIsAway` |
+| 8002717, 8007535, which were new | The final was at the other hub, and this one reached neither that nor a quorum | `OpenBugsTest.afterAFinalIsAnsweredAtAHubThatHearsItsSiteButNoQuorum` |
+
 In 5000097, two write-offs were asked of different hubs, and each waited for the other. The reply and the manual now say that they add up only at one hub.

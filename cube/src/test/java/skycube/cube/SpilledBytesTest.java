@@ -11,7 +11,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import skycube.testing.KnownBug;
 
+/** Rounds are the whole process's, so no other test may run meanwhile. */
+@Isolated
 class SpilledBytesTest {
     /** Three pages, and a word that is not whole. */
     private static final int BYTES = 3 * 4096 + 5;
@@ -47,6 +51,15 @@ class SpilledBytesTest {
             assertThatThrownBy(() -> slab.byteAt(at)).isInstanceOf(CorruptException.class);
             flip(at, bit);
         }
+    }
+
+    @Test
+    @KnownBug(value = "a page is checked once in a round", failsWith = "to raise a throwable")
+    void soIsAFlipJustAfterThePageWasChecked() {
+        slab.setWord(0, 0);
+        file.set(ValueLayout.JAVA_BYTE, 0, (byte) 1);
+
+        assertThatThrownBy(() -> slab.word(0)).isInstanceOf(CorruptException.class);
     }
 
     @Test
