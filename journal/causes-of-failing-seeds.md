@@ -62,7 +62,7 @@ Eleven failed. They were sorted by their messages, and not traced further.
 | 3003827, 3004172, 4001190, 5000097, 5100624 | `after` a final that the hub cannot make |
 | 4001636, 5000564 | 410 after a write-off. The second has six sites, and probably met the limit of five that a claim names |
 
-They were traced later, on 15ffa7cf, by printing both hubs' state at the failure. The seeds of the first two tables that ran again passed, as did 3000039.
+They were traced later, on 15ffa7cf, by printing both hubs' state at the failure. Nineteen other old seeds ran again and passed, as did 3000039.
 
 | seeds | cause | now |
 | --- | --- | --- |

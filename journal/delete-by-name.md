@@ -13,7 +13,19 @@ That was not enough: the simulator loses replies, and its seeds 18, 23, 83 and 9
 
 **Cost.** A job that replaces a query by name must send `?id=`. Nothing tells its nightly DELETE from a late repeat of the last one.
 
-**What remains.** Only the newest 1,000 deletions are remembered by name, since the catalog is bounded.
+**After 1,000 other deletions** the tombstone goes, since the catalog is bounded, and a repeat then deleted a newer query. Now a hub first puts
+32 bits of the name's digest into the catalog, and waits until a second machine has them.
 
-**Tests.** `QueryNamesTest.aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery`, `aDeletionByNameThatIsRepeatedAfterAnHourSparesANewerQueryToo`, and
+| option | verdict |
+| --- | --- |
+| Ask for the id of every query, once any tombstone has gone | Safe, but a job that deletes queries with unique names would stop working at its 1,001st |
+| Keep 20,000 tombstones | It only moves the limit, and each has a signature of its own |
+| Keep the names on the hub's disk | An emptied hub cannot tell which it has lost |
+| A Bloom filter in the catalog | Entries never change, so each update would send the whole filter to every site |
+| Digests, in one entry for each 1,000 deletions (chosen) | 5.3 bytes a name. With 100,000 names, one unused name in 43,000 needs its id. From 200,000 on all do, and nothing grows |
+
+Names that 0.2.0 had forgotten already cannot be brought back. `CatalogBoundsTest` counts entries exactly, and now counts these too.
+
+**Tests.** `QueryNamesTest.aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery`, `aDeletionByNameThatIsRepeatedAfterAnHourSparesANewerQueryToo`,
+`aDeletionByNameThatIsRepeatedAfterAThousandOthersSparesANewerQuery`, which failed without the digests, `DeletedNamesTest`, and
 `CatalogChangesTest.aClientDeletesNoQueryOfAnotherOwnerThatArrivesWhileItsRequestWaits`.

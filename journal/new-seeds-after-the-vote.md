@@ -34,7 +34,7 @@ Seeds 201257 and 201693 show the documented wait: a hub on a doubtful disk has h
 ## What remains
 
 If the other hub and every voter that has accepted are out of reach, an emptied hub hears what it would hear had nothing been proposed, and there it owes an answer within 15 s.
-It cannot both answer and allow for a proposal that it has no way to know.
+It cannot both answer and allow for a proposal that it has no way to know. [That argument was wrong](answer-by-region-falls.md).
 
 ## 2,500 more seeds
 

@@ -23,4 +23,7 @@ and the claims and copies of ordinary finals keep their answers equal.
 
 **Cost.** The sites read such a window once more. Until then it has no rows, and `after` is 503. If they no longer have it, it is 410.
 
+**Hubs of two releases** were tried on real processes. The hub of 0.2.0 gave 2 errors in 120 and the new one 2 in 20, so their finals differed. After its upgrade the
+first gave 2 in 20 too, as did two hubs that had both answered under 0.2.0. So the old release's bug lasts only while it runs. The new hub could agree with it only by being wrong.
+
 **Tests.** `WholeAnswersTest.aWriteOffBetweenTheFinalsOfTwoPartsTakesTheSiteOutOfBoth` and `aLossBetweenTheFinalsOfTwoPartsTakesItsRecordsOutOfBoth`.
