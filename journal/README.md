@@ -519,3 +519,25 @@ Older entries use [older names of classes](class-names.md).
 - [parquet-archive-stops-at-quiet-minute](parquet-archive-stops-at-quiet-minute.md): a repeated Parquet export stopped for good at a quiet minute.
 - [search-misses-round-number](search-misses-round-number.md): a search missed a whole number that was a double.
 - [compiler-crash](compiler-crash.md): the tests' JVM crashed now and then.
+- [answer-by-region-falls](answer-by-region-falls.md): an open answer by region fell after a hub had lost its disk.
+- [aside-node-keeps-expired-totals](aside-node-keeps-expired-totals.md): a node with a full disk kept expired totals, and never returned.
+- [damaged-spill-changes-final](damaged-spill-changes-final.md): one flipped bit in the spill changed a final.
+- [full-disk-stops-hub](full-disk-stops-hub.md): a hub that was out of heap and disk stopped.
+- [kafka-old-group-deleted](kafka-old-group-deleted.md): a deleted Kafka group of 0.2.0 lost records.
+- [kafka-record-of-many-lines](kafka-record-of-many-lines.md): a Kafka record of five lines counted as one request.
+- [kafka-rejected-topic-compacted](kafka-rejected-topic-compacted.md): compaction emptied the rejected topic.
+- [kafka-thinned-batch](kafka-thinned-batch.md): Kafka removed records of a batch that was under way.
+- [kafka-wrong-clock-in-backlog](kafka-wrong-clock-in-backlog.md): a wrong clock moved totals in a long Kafka backlog.
+- [leads-of-the-connectors](leads-of-the-connectors.md): what became of the leads about the connectors and the console.
+- [link-with-months-loses-file](link-with-months-loses-file.md): a link to files with the names of months lost one.
+- [otlp-counts-server-messages](otlp-counts-server-messages.md): a failed request counted twice through OTLP.
+- [otlp-line-loses-resource](otlp-line-loses-resource.md): a line that OTLP carried lost its resource's fields.
+- [package-lacks-kerberos](package-lacks-kerberos.md): the package could not log in to Kafka with Kerberos.
+- [packaged-site-dies](packaged-site-dies.md): a packaged site stopped at its first query that needs DuckDB.
+- [reads-after-a-write-off](reads-after-a-write-off.md): two stale reads just after a write-off.
+- [refusals-that-were-tried](refusals-that-were-tried.md): refusals that would keep finals equal, and what they broke.
+- [site-forgets-fields](site-forgets-fields.md): a posted batch without its `#Fields` line was misread.
+- [stored-lines-miss-header](stored-lines-miss-header.md): stored lines missed their `#Fields` line.
+- [tabs-empty-last-field](tabs-empty-last-field.md): a line whose last field was empty was rejected.
+- [two-shippers-start-together](two-shippers-start-together.md): two shippers that started together both sent a log.
+- [write-off-gives-up-too-much](write-off-gives-up-too-much.md): a write-off made windows 410 that could have had no final.
