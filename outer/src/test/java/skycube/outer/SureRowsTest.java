@@ -96,6 +96,18 @@ class SureRowsTest {
         }
     }
 
+    @Test
+    void aRowThatALateralLimitHasPickedByEstimatesIsNotSure() throws Exception {
+        var oracle = new Oracle(300, 1);
+        oracle.sites.blur = new SplittableRandom(1);
+
+        Answer answer = oracle.answer("""
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1),
+                LATERAL (VALUES ('own', n), ('usual', 30) ORDER BY 2 DESC LIMIT 1)""");
+
+        assertThat(Oracle.rowsOf(answer)).isNotEmpty().allMatch(Row::maybe);
+    }
+
     /** Each has a count named n, in rows that the bounds cannot make sure. */
     static Stream<String> queriesOnAbsence() {
         return """

@@ -32,13 +32,14 @@ record LateralTable(Optional<List<Output>> outputs, List<JsonNode> conditions) {
                 || before.syntax().columnsOf(table).isPresent()) {
             return Optional.empty();
         }
-        if (isValues(query)) {
-            return Optional.of(ofValues(rowsOf(query), before, lineage.selectOf(query)));
-        }
-        JsonNode bound = before.bind(query);
         boolean treatsRowsApart = query.get("modifiers").isEmpty()
                 && !RecordQueryFinder.aggregates(query)
                 && !contains(query, node -> isWindow(node) || isUnnest(node));
+        if (isValues(query)) {
+            return Optional.of(ofValues(rowsOf(query), before, lineage.selectOf(query)))
+                    .filter(_ -> treatsRowsApart);
+        }
+        JsonNode bound = before.bind(query);
         return Optional.of(new LateralTable(
                 lineage.outputsOf(bound).filter(_ -> treatsRowsApart && readsOnlyLookups(query, before.syntax())),
                 lineage.selectOf(bound).where()));
