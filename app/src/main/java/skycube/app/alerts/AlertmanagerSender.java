@@ -49,6 +49,9 @@ final class AlertmanagerSender implements Runnable {
     /** A new page may be waiting behind a list. */
     private static final long LIST_TIMEOUT_MILLIS = 2_000;
 
+    /** Lists that take this long get only a fifth of the time. */
+    private static final long SLOW_LIST_MILLIS = 250;
+
     private static final int MAX_REPLY_BYTES = 8 << 20;
     private static final int REPLY_SHOWN = 200;
 
@@ -63,6 +66,7 @@ final class AlertmanagerSender implements Runnable {
     private final LongAdder failures = new LongAdder();
     private volatile Optional<String> failure = Optional.empty();
     private long listedAt = Now.LONG_AGO;
+    private long restsFromListsUntil = Now.LONG_AGO;
     private Set<String> listedNames = Set.of();
 
     /** @param hub the address of this hub's HTTP port, for the links to its console */
@@ -134,7 +138,7 @@ final class AlertmanagerSender implements Runnable {
         if (now.since(listedAt) >= LIST_LIFE_MILLIS || !listedNames.containsAll(names)) {
             list(names);
         }
-        return outbox.withoutOutdated(receiver, SystemClock.now());
+        return outbox.withoutOutdated(receiver, failure.isPresent() && listedNames.isEmpty(), SystemClock.now());
     }
 
     private void listPagesInDoubt() throws InterruptedException {
@@ -146,10 +150,11 @@ final class AlertmanagerSender implements Runnable {
 
     /** Tells the outbox which pages of those names the Alertmanager holds. If that fails, the hub goes by its own answers. */
     private void list(Set<String> names) throws InterruptedException {
-        if (names.isEmpty()) {
+        Now began = SystemClock.now();
+        listedNames = Set.of();
+        if (names.isEmpty() || began.elapsed() < restsFromListsUntil) {
             return;
         }
-        listedNames = Set.of();
         try {
             var lapseTimes = new HashMap<SortedMap<String, String>, Long>();
             ListedAlert.parse(get(ListedAlert.address(url, names)).body())
@@ -161,6 +166,8 @@ final class AlertmanagerSender implements Runnable {
             LOG.debug("The Alertmanager at {} does not list its alerts", url, e);
         }
         listedAt = SystemClock.now().elapsed();
+        long tookMillis = listedAt - began.elapsed();
+        restsFromListsUntil = listedAt + (tookMillis < SLOW_LIST_MILLIS ? 0 : 4 * tookMillis);
     }
 
     /** Both times are by the Alertmanager's own clock. Its {@code uptime} is when it started. */
@@ -238,6 +245,7 @@ final class AlertmanagerSender implements Runnable {
             LOG.warn("The Alertmanager at {} does not take this hub's alerts: {}", url, newest.get());
         } else if (newest.isEmpty() && failure.isPresent()) {
             LOG.info("The Alertmanager at {} takes this hub's alerts again", url);
+            restsFromListsUntil = Now.LONG_AGO;
         }
         failure = newest;
     }

@@ -1,5 +1,6 @@
 package skycube.hub.alerts;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,6 +106,7 @@ public final class AlertOutbox {
                 firedAlert.resolvableAt = alert.trueUntil() + slideMillis;
                 receivers.forEach(receiver -> receiver.onStillTrue(firedAlert, firedAlert.resolvableAt - timeOffset));
                 kept.add(firedAlert);
+                noteDelivery(firedAlert);
             } else {
                 unfired.computeIfAbsent(owner, _ -> new HashSet<>()).add(alert.labels());
             }
@@ -156,8 +158,16 @@ public final class AlertOutbox {
                 .filter(firedAlert -> firedAlert.mayBeOutdated(now.elapsed() + timeOffset)));
     }
 
-    /** What is left to send of the last {@link #next}. */
-    public synchronized List<AlertmanagerNotice> withoutOutdated(int receiver, Now now) {
+    /**
+     * What is left to send of the last {@link #next}.
+     *
+     * @param isOutOfReach whether both the last request and the list have failed. The next request may get through all the same
+     */
+    public synchronized List<AlertmanagerNotice> withoutOutdated(int receiver, boolean isOutOfReach, Now now) {
+        if (isOutOfReach && mayLackSites(now)) {
+            // The alerts about the missing sites still go, and show when it is back.
+            receivers.get(receiver).putOff(firedAlert -> firedAlert.mayBeOutdated(now.elapsed() + timeOffset));
+        }
         return receivers.get(receiver).dropOutdated(mayLackSites(now), now).stream()
                 .map(firedAlert -> firedAlert.notice(now.elapsed() + timeOffset))
                 .toList();
@@ -180,6 +190,7 @@ public final class AlertOutbox {
                         .findAny();
                 firedAlert.seenRenewedAt = Math.max(firedAlert.seenRenewedAt, renewedAt.orElse(Long.MIN_VALUE));
                 receivers.get(receiver).onListed(firedAlert, renewedAt, listing.uptimeMillis(), now);
+                noteDelivery(firedAlert);
             }
         }
     }
@@ -190,6 +201,13 @@ public final class AlertOutbox {
 
     public synchronized void onDelivered(int receiver) {
         receivers.get(receiver).onDelivered().forEach(this::forgetIfDone);
+        receivers.get(receiver).repeated().forEach(this::noteDelivery);
+    }
+
+    private void noteDelivery(FiredAlert firedAlert) {
+        if (receivers.stream().anyMatch(receiver -> receiver.isStoredDeliveryOutdated(firedAlert))) {
+            unsaved.add(firedAlert.owner);
+        }
     }
 
     /**
@@ -216,12 +234,20 @@ public final class AlertOutbox {
 
     /**
      * By owner, the bytes of its fired alerts if they have changed since the last call. They are empty if it has none.
+     *
+     * @param withDeliveries whether each is followed by the number of Alertmanagers, and by its {@link PageDelivery} at each
      */
-    synchronized SortedMap<String, byte[]> takeUnsaved() {
+    synchronized SortedMap<String, byte[]> takeUnsaved(boolean withDeliveries) {
         var changed = new TreeMap<String, byte[]>();
         for (String owner : unsaved) {
             var out = new ByteWriter();
-            byOwner.getOrDefault(owner, Set.of()).forEach(firedAlert -> firedAlert.write(out));
+            for (FiredAlert firedAlert : byOwner.getOrDefault(owner, Set.of())) {
+                firedAlert.write(out);
+                if (withDeliveries) {
+                    out.varint(receivers.size());
+                    receivers.forEach(receiver -> receiver.takeDelivery(firedAlert).write(out, timeOffset));
+                }
+            }
             changed.put(owner, out.toArray());
         }
         unsaved.clear();
@@ -232,17 +258,28 @@ public final class AlertOutbox {
      * Takes back what {@link #takeUnsaved} gave. An end that was not delivered comes back as firing, and its owner resolves it
      * again before the quiet period is over.
      */
-    synchronized void restore(String owner, ByteReader in) {
-        var restored = new ArrayList<FiredAlert>();
+    synchronized void restore(String owner, ByteReader in, boolean withDeliveries, Now now) {
+        var restored = new LinkedHashMap<FiredAlert, List<PageDelivery>>();
         while (in.remaining() > 0) {
-            restored.add(FiredAlert.read(owner, in));
+            restored.put(FiredAlert.read(owner, in), readDeliveries(withDeliveries ? in.varint() : 0, in, now));
         }
-        for (FiredAlert firedAlert : restored) {
+        restored.forEach((firedAlert, deliveries) -> {
             if (firedAlerts.putIfAbsent(firedAlert.alert.labels(), firedAlert) == null) {
                 byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(firedAlert);
-                receivers.forEach(receiver -> receiver.onRestored(firedAlert));
+                for (int receiver = 0; receiver < receivers.size(); receiver++) {
+                    receivers.get(receiver).onRestored(firedAlert, deliveries.get(receiver));
+                }
             }
+        });
+    }
+
+    /** They count for nothing if the number of Alertmanagers has changed. */
+    private List<PageDelivery> readDeliveries(long count, ByteReader in, Now now) {
+        var deliveries = new ArrayList<PageDelivery>();
+        while (deliveries.size() < count) {
+            deliveries.add(PageDelivery.read(in, now));
         }
+        return count == receivers.size() ? deliveries : Collections.nCopies(receivers.size(), PageDelivery.NONE);
     }
 
     private FiredAlert fire(String owner, Alert alert, long lastsUntil) {

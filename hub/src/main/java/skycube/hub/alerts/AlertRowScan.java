@@ -37,6 +37,7 @@ final class AlertRowScan {
     private final Predicate<List<String>> mayRaise;
     private final Map<List<String>, Sighting> known = new HashMap<>();
     private final Map<List<String>, Sighting> sureNewcomers = new LinkedHashMap<>();
+    private final Map<List<String>, Sighting> numberedNewcomers = new LinkedHashMap<>();
     private final Map<List<String>, Sighting> doubtfulNewcomers = new LinkedHashMap<>();
     private final boolean numbersEqualRows;
 
@@ -87,13 +88,20 @@ final class AlertRowScan {
         return sureNewcomers;
     }
 
+    /** The sure rows that have a number. They are not among the {@link #sureNewcomers}. */
+    Map<List<String>, Sighting> numberedNewcomers() {
+        return numberedNewcomers;
+    }
+
     Map<List<String>, Sighting> doubtfulNewcomers() {
         return doubtfulNewcomers;
     }
 
-    /** How many groups without an alert are surely in the answer, beyond the {@link #sureNewcomers}. */
+    /** How many groups without an alert are surely in the answer, beyond the newcomers that it has kept. */
     int furtherNewcomers() {
-        return sureNewcomers.size() < RuleState.MAX_ALERTS ? 0 : sureRowsOfNewcomers - sureNewcomers.size();
+        return Math.max(sureNewcomers.size(), numberedNewcomers.size()) < RuleState.MAX_ALERTS
+                ? 0
+                : sureRowsOfNewcomers - sureNewcomers.size() - numberedNewcomers.size();
     }
 
     private void scan(Consumer<Consumer<Row>> rows) {
@@ -119,8 +127,6 @@ final class AlertRowScan {
 
     /** Beyond a few thousand groups, only the rows of groups with an alert are still numbered. */
     private void addNext(List<String> texts, boolean isSure, Supplier<Sighting> sighting) {
-        Map<List<String>, Sighting> newcomers = isSure ? sureNewcomers : doubtfulNewcomers;
-        boolean hasRoom = newcomers.size() < RuleState.MAX_ALERTS;
         int number = numbersEqualRows && (numbered.size() < ORDERED_ROWS || lastTracked.containsKey(texts))
                 ? numbered.merge(texts, 1, Integer::sum)
                 : 1;
@@ -132,7 +138,9 @@ final class AlertRowScan {
             known.merge(group, sighting.get(), (first, second) -> first.isSure() ? first : second);
         } else if (mayRaise.test(group)) {
             sureRowsOfNewcomers += isSure ? 1 : 0;
-            if (hasRoom) {
+            Map<List<String>, Sighting> newcomers =
+                    !isSure ? doubtfulNewcomers : number == 1 ? sureNewcomers : numberedNewcomers;
+            if (newcomers.size() < RuleState.MAX_ALERTS) {
                 newcomers.computeIfAbsent(group, _ -> sighting.get());
             }
         }

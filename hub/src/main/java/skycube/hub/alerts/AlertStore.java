@@ -1,12 +1,12 @@
 package skycube.hub.alerts;
 
+import skycube.cube.Now;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
@@ -22,19 +22,22 @@ import skycube.hub.model.StoreTable;
  * <pre>
  * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
  * value  the version, {@value #VERSION}; the {@link StoredRuleState}, or each {@link FiredAlert}
+ *        or else {@value #VERSION_WITH_DELIVERIES}; each {@link FiredAlert} {@linkplain AlertOutbox#takeUnsaved with its deliveries}
  * </pre>
  */
 record AlertStore(Store store, GroupCommit commits) {
     private static final int VERSION = 1;
+    private static final int VERSION_WITH_DELIVERIES = 2;
+    private static final int FORMAT_WITH_DELIVERIES = 9;
     private static final Logger LOG = LoggerFactory.getLogger(AlertStore.class);
 
     Optional<StoredRuleState> loadRule(String owner) {
         return Optional.ofNullable(store.get(key(StoreTable.ALERT_RULES, owner)))
-                .flatMap(value -> decode(owner, value, StoredRuleState::read));
+                .flatMap(value -> decodeRule(owner, value));
     }
 
     void saveRule(String owner, byte[] state, Runnable whenSaved) {
-        commits.submit(List.of(change(StoreTable.ALERT_RULES, owner, state)), whenSaved);
+        commits.submit(List.of(change(StoreTable.ALERT_RULES, owner, VERSION, state)), whenSaved);
     }
 
     void deleteRule(String owner) {
@@ -48,50 +51,58 @@ record AlertStore(Store store, GroupCommit commits) {
                 StoreTable.ALERT_RULES.prefix(),
                 (key, value) -> owners.put(
                         ownerIn(key),
-                        decode(ownerIn(key), value, StoredRuleState::read)
+                        decodeRule(ownerIn(key), value)
                                 .map(StoredRuleState::resumesIn)
                                 .orElse(OptionalLong.empty())));
         return owners;
     }
 
-    void loadPages(BiConsumer<String, ByteReader> reader) {
+    void loadPages(AlertOutbox outbox, Now now) {
         store.scan(
                 StoreTable.ALERT_PAGES.prefix(),
-                (key, value) -> decode(ownerIn(key), value, in -> {
-                    reader.accept(ownerIn(key), in);
+                (key, value) -> decode(ownerIn(key), value, VERSION_WITH_DELIVERIES, (version, in) -> {
+                    outbox.restore(ownerIn(key), in, version == VERSION_WITH_DELIVERIES, now);
                     return in;
                 }));
     }
 
-    void savePages(Map<String, byte[]> byOwner, Runnable whenSaved) {
+    /** @param format the format that the fleet has confirmed */
+    void savePages(AlertOutbox outbox, int format, Runnable whenSaved) {
+        int version = format >= FORMAT_WITH_DELIVERIES ? VERSION_WITH_DELIVERIES : VERSION;
         commits.submit(
-                byOwner.entrySet().stream()
-                        .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), pages.getValue()))
+                outbox.takeUnsaved(version == VERSION_WITH_DELIVERIES).entrySet().stream()
+                        .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), version, pages.getValue()))
                         .toList(),
                 whenSaved);
     }
 
+    private static Optional<StoredRuleState> decodeRule(String owner, byte[] value) {
+        return decode(owner, value, VERSION, (_, in) -> StoredRuleState.read(in));
+    }
+
     /** All of it can be done without, so an entry that cannot be read does not stop the hub. */
-    private static <T> Optional<T> decode(String owner, byte[] value, Function<ByteReader, T> reader) {
+    private static <T> Optional<T> decode(
+            String owner, byte[] value, int newestVersion, BiFunction<Long, ByteReader, T> reader) {
         try {
             var in = new ByteReader(value);
-            if (in.varint() != VERSION) {
+            long version = in.varint();
+            if (version < VERSION || version > newestVersion) {
                 throw new CorruptException("it is of another version");
             }
-            return Optional.of(reader.apply(in));
+            return Optional.of(reader.apply(version, in));
         } catch (CorruptException e) {
             LOG.warn("The stored alerts of {} are lost: {}", owner, e.getMessage());
             return Optional.empty();
         }
     }
 
-    private static Store.Change change(StoreTable table, String owner, byte[] body) {
+    private static Store.Change change(StoreTable table, String owner, int version, byte[] body) {
         return body.length == 0
                 ? new Store.Delete(key(table, owner))
                 : new Store.Put(
                         key(table, owner),
                         new ByteWriter()
-                                .varint(VERSION)
+                                .varint(version)
                                 .raw(body, 0, body.length)
                                 .toArray());
     }

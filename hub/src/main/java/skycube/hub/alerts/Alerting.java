@@ -77,7 +77,7 @@ public final class Alerting {
                 // The other hub's finals follow its announcement within moments, so its uptime must be read afresh.
                 () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
                 clock);
-        parts.store().loadPages(parts.outbox()::restore);
+        parts.store().loadPages(parts.outbox(), clock.get());
         parts.outbox().owners().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
         restoredOwners.putAll(parts.store().storedRules());
         restoredOwners.keySet().removeIf(SiteAlerts::isName);
@@ -205,7 +205,7 @@ public final class Alerting {
         if (parts.outbox().hasUnsaved() && isSaving.compareAndSet(false, true)) {
             parts.workers()
                     .disk()
-                    .execute(() -> parts.store().savePages(parts.outbox().takeUnsaved(), () -> isSaving.set(false)));
+                    .execute(() -> parts.store().savePages(parts.outbox(), view.format(), () -> isSaving.set(false)));
         }
     }
 

@@ -20,6 +20,9 @@ final class AlertmanagerQueue {
     /** A page has not lapsed within this time, even if the Alertmanager's clock is minutes ahead. */
     private static final long SURELY_HELD_MILLIS = AlertOutbox.LEASE_MILLIS * 5 / 6;
 
+    /** A page's stored delivery is renewed only this often, since that rewrites all pages of its rule. */
+    private static final long STORE_EVERY_MILLIS = 120_000;
+
     /** What is known of one page at this Alertmanager, in elapsed time. */
     private static final class Lease {
         long sentAt = Now.LONG_AGO;
@@ -34,6 +37,8 @@ final class AlertmanagerQueue {
 
         /** When it was first found that the other hub has ended it. */
         long foundEndedAt = Now.LONG_AGO;
+
+        PageDelivery stored = PageDelivery.NONE;
     }
 
     /** Pages that have fired or ended since it was last told of them, oldest first. */
@@ -48,7 +53,11 @@ final class AlertmanagerQueue {
 
     void onFired(FiredAlert firedAlert) {
         news.add(firedAlert);
-        leases.computeIfPresent(firedAlert, (_, _) -> new Lease());
+        leases.computeIfPresent(firedAlert, (_, old) -> {
+            var lease = new Lease();
+            lease.stored = old.stored;
+            return lease;
+        });
     }
 
     /** No window can resolve it before that elapsed time, so an end that was found earlier is no longer the last word. */
@@ -61,8 +70,26 @@ final class AlertmanagerQueue {
     }
 
     /** The process before this one may have sent it, so it is due for renewal. */
-    void onRestored(FiredAlert firedAlert) {
-        leases.put(firedAlert, new Lease());
+    void onRestored(FiredAlert firedAlert, PageDelivery delivery) {
+        Lease lease = leaseOf(firedAlert);
+        lease.stored = delivery;
+        lease.deliveredAt = delivery.deliveredAt();
+        lease.foundEndedAt = delivery.foundEndedAt();
+    }
+
+    boolean isStoredDeliveryOutdated(FiredAlert firedAlert) {
+        return leases.get(firedAlert) instanceof Lease lease
+                && (lease.deliveredAt - lease.stored.deliveredAt() >= STORE_EVERY_MILLIS
+                        || lease.foundEndedAt != lease.stored.foundEndedAt());
+    }
+
+    /** The caller must store it. */
+    PageDelivery takeDelivery(FiredAlert firedAlert) {
+        if (!(leases.get(firedAlert) instanceof Lease lease)) {
+            return PageDelivery.NONE;
+        }
+        lease.stored = new PageDelivery(lease.deliveredAt, lease.foundEndedAt);
+        return lease.stored;
     }
 
     /** Of a page that it was never offered it need hear nothing, so an Alertmanager that is down causes no backlog. */
@@ -112,7 +139,15 @@ final class AlertmanagerQueue {
 
     /** The pages of the last {@link #take} that it has taken before. */
     Stream<FiredAlert> repeated() {
-        return underWay.stream().filter(firedAlert -> leaseOf(firedAlert).deliveredAt != Now.LONG_AGO);
+        return underWay.stream().filter(firedAlert -> leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO);
+    }
+
+    /** Leaves those of the {@link #repeated} pages to the next renewals. */
+    void putOff(Predicate<FiredAlert> which) {
+        for (FiredAlert firedAlert : repeated().filter(which).toList()) {
+            underWay.remove(firedAlert);
+            leaseOf(firedAlert).sentAt = Now.LONG_AGO;
+        }
     }
 
     /**

@@ -20,6 +20,7 @@ final class GroupAlert {
 
     private final Rule rule;
     private final SortedMap<String, String> labels;
+    private final boolean isFirstOfGroup;
     private final TrueWindowRuns runs;
     private SortedMap<String, String> values = new TreeMap<>();
     private long since;
@@ -44,15 +45,16 @@ final class GroupAlert {
     /** What it knows may be long over, so it fires only once a new window has been judged. */
     private boolean awaitsNewWindow;
 
-    GroupAlert(Rule rule, SortedMap<String, String> labels, long time) {
+    GroupAlert(Rule rule, List<String> group, long time) {
         this.rule = rule;
-        this.labels = labels;
+        labels = rule.labelsOf(group);
+        isFirstOfGroup = group.size() == rule.shape().groupColumns().size();
         runs = new TrueWindowRuns(rule.windows().slide());
         since = time;
     }
 
     GroupAlert(Rule rule, StoredRuleState.Entry stored) {
-        this(rule, rule.labelsOf(stored.group()), stored.since());
+        this(rule, stored.group(), stored.since());
         sites = stored.sites();
         values = stored.values();
         lastTrueIn = stored.lastTrueIn();
@@ -61,6 +63,11 @@ final class GroupAlert {
         runs.restore(since, lastTrueIn);
         runs.doubtOpenWith(lastTrueIn, rule.windows().length());
         onHubReturned();
+    }
+
+    /** False if its row has a number, since another has the same group columns. */
+    boolean isFirstOfGroup() {
+        return isFirstOfGroup;
     }
 
     void onHubReturned() {

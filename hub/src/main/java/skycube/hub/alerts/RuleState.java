@@ -44,7 +44,7 @@ final class RuleState {
         }
     }
 
-    /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. It never loses one that was true for want of room. */
+    /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. For want of room it loses no true one, but for a group's second or later row. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
         var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.windows().slide());
         // Each window begins without records, and a share such as ok / greatest(count(*), 1) is 0 then.
@@ -62,9 +62,12 @@ final class RuleState {
                 hub.numbersEqualRows());
         alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
-        makeRoom(rows.sureNewcomers().size() + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);
-        makeRoom(rows.sureNewcomers().size(), room, GroupAlert::needsProof);
-        int refused = admit(rows.sureNewcomers(), coverageCheck, hub, room);
+        int sure = rows.sureNewcomers().size() + rows.numberedNewcomers().size();
+        makeRoom(sure + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);
+        makeRoom(sure, room, GroupAlert::needsProof);
+        makeRoom(rows.sureNewcomers().size(), room, GroupAlert::isFirstOfGroup);
+        int refused = admit(rows.sureNewcomers(), coverageCheck, hub, room)
+                + admit(rows.numberedNewcomers(), coverageCheck, hub, room);
         admit(rows.doubtfulNewcomers(), coverageCheck, hub, room);
         noteLeftOut(coverageCheck, refused + rows.furtherNewcomers());
         newestFinal = answer.isFinal() ? Math.max(newestFinal, coverageCheck.end()) : newestFinal;
@@ -132,7 +135,7 @@ final class RuleState {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
-                var alert = new GroupAlert(rule, rule.labelsOf(newcomer.getKey()), hub.time());
+                var alert = new GroupAlert(rule, newcomer.getKey(), hub.time());
                 alert.onListed(newcomer.getValue(), coverageCheck, hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {

@@ -252,9 +252,9 @@ class AlertOutboxTest {
     }
 
     private void restart() {
-        Map<String, byte[]> saved = outbox.takeUnsaved();
+        Map<String, byte[]> saved = outbox.takeUnsaved(false);
         outbox = new AlertOutbox(2, now());
-        saved.forEach((owner, bytes) -> outbox.restore(owner, new ByteReader(bytes)));
+        saved.forEach((owner, bytes) -> outbox.restore(owner, new ByteReader(bytes), false, now()));
     }
 
     private void fire(String... names) {

@@ -397,6 +397,17 @@ class RuleStateTest {
     }
 
     @Test
+    void theyGiveWayToTheFirstRowOfAnyOtherGroup() {
+        judge(1, window(0).withMany(1_500, row -> MadeUpAnswer.row(row == 1_499 ? "y" : "x", false)));
+        judge(
+                2,
+                window(0)
+                        .withMany(1_501, row -> MadeUpAnswer.row(row < 1_499 ? "x" : row == 1_499 ? "y" : "z", false)));
+
+        assertThat(numberedAlerts()).hasSize(RuleState.MAX_ALERTS).contains("x FIRING", "y FIRING", "z FIRING");
+    }
+
+    @Test
     void theyAreOneAlertWhileTheHubsCanBeRolledBack() {
         format = 8;
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.Now;
-import skycube.testing.KnownBug;
 
 /** Both hubs have paged at one Alertmanager for a window that has ended. East then learns more than west, or learns it sooner. */
 class TwoOutboxesTest {
@@ -22,6 +21,7 @@ class TwoOutboxesTest {
 
     private final Map<SortedMap<String, String>, Long> held = new HashMap<>();
     private final List<String> changes = new ArrayList<>();
+    private final Map<String, byte[]> storedByWest = new HashMap<>();
     private int second;
     private int startedAtSecond = -100;
     private boolean takesWest = true;
@@ -54,24 +54,36 @@ class TwoOutboxesTest {
         west.setReach(APART);
         run(1_800);
 
+        assertThat(west.next(0, now())).isNotEmpty();
+        assertThat(west.withoutOutdated(0, true, now()))
+                .as("a request that may get through")
+                .isEmpty();
         takesWest = true;
 
         assertThat(run(1_800)).isEmpty();
     }
 
     @Test
-    @KnownBug(value = "a hub does not store which pages it has delivered", failsWith = "fires")
     void norDoesOneThatRestartsWhileItIsCutOff() {
         resolve(east);
         run(5);
-        Map<String, byte[]> saved = west.takeUnsaved();
 
-        west = new AlertOutbox(1, now());
-        saved.forEach((owner, bytes) -> west.restore(owner, new ByteReader(bytes)));
-        west.setReach(APART);
-        fire(west, 0);
+        restartWestApart();
+        assertThat(run(8_000)).isEmpty();
 
+        restartAlertmanager();
+        restartWestApart();
         assertThat(run(60)).isEmpty();
+    }
+
+    @Test
+    void afterItsRestartItStillSendsAPageThatTheAlertmanagerHasForgotten() {
+        east.setReach(APART);
+
+        restartAlertmanager();
+        restartWestApart();
+
+        assertThat(run(60)).singleElement().asString().endsWith("fires");
     }
 
     @Test
@@ -151,6 +163,13 @@ class TwoOutboxesTest {
         return new Now(1_000L * second, WALL_AT_START + 1_000L * second);
     }
 
+    private void restartWestApart() {
+        west = new AlertOutbox(1, now());
+        storedByWest.forEach((owner, bytes) -> west.restore(owner, new ByteReader(bytes), true, now()));
+        west.setReach(APART);
+        fire(west, 0);
+    }
+
     private void restartAlertmanager() {
         held.clear();
         startedAtSecond = second;
@@ -162,6 +181,7 @@ class TwoOutboxesTest {
         for (int left = seconds; left > 0; left--) {
             second++;
             send(east, true);
+            storedByWest.putAll(west.takeUnsaved(true));
             send(west, takesWest);
         }
         return List.copyOf(changes);
@@ -177,7 +197,7 @@ class TwoOutboxesTest {
         for (Set<String> names : List.of(hub.namesToCheck(0, now()), hub.namesInDoubt(now()))) {
             hub.onListed(0, new AlertmanagerListing(names, held, 1_000L * (second - startedAtSecond)), now());
         }
-        hub.withoutOutdated(0, now()).forEach(this::take);
+        hub.withoutOutdated(0, false, now()).forEach(this::take);
         hub.onDelivered(0);
     }
 
