@@ -17,6 +17,4 @@ Now a hub leaves out renewals only for an alert whose own sites it lacks (`Alert
 
 **Tests.** `AlertOutboxTest.hubsThatAreApartAndHearDifferentSitesPageOnce`. `AlertChecks` reads the list of a real Alertmanager.
 
-## What remains
-
-A hub that holds an alert for an unheard site renews it every 20 minutes, and so revives it if the other hub has ended it. The list cannot settle that: a page is also absent after Alertmanager has restarted, and silence must not end it.
+The opposite fault, a page that comes back, [has its own entry](hub-behind-revives-page.md).

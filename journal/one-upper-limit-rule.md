@@ -25,7 +25,7 @@ A second independent test, and [the table of rules](pages-of-each-rule.md), foun
 `count(DISTINCT path) / count(*) > 0.9` has the form of the first row, and is true of a window's first records. We left it a ratio: it is how a flood is detected, and must page while a site is down.
 
 A third test showed that these degrees made true ratios wait: errors by site over totals by region and site, and failing groups over `count(DISTINCT)` of their key. Both sides now grow alike.
-`count(*) / sum(n) > 0.5` over groups still waits. It is the same test as `avg(n) < 2`, which is an upper limit. The rule on a lookup's null also had to be narrowed to lookups that are joined by the groups.
+`count(*) / sum(n) > 0.5` over groups [became a ratio later](rules-that-waited.md). The rule on a lookup's null also had to be narrowed to lookups that are joined by the groups.
 
 **Option not taken.** A single translator would need DuckDB's tree for every rule. A plain rule is compiled without a child process, and should stay so.
 

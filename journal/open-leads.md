@@ -7,10 +7,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | After a write-off, a stream with `after` from the other hub named that site as missing again. One hub also gave 410 with `after` and 200 without it, for 30 s (history `write-off`, seed 7702) |
 | hubs | A write-off between a query's reads may give hubs of two releases different finals |
 | hubs | Going back to a region by restarting a hub may be ignored |
-| alerts | A hub that came back from a stop of 25 s revived, for up to 22 s, pages that the other had just ended. Pages also flap briefly in a backfill |
-| alerts | Rows of a UNION ALL with equal labels make one alert |
-| SQL | Counts lose their lower bounds under outer joins. A UNION of 16 top lists with distinct counts is refused, which ace37b75 answered |
-| PostgreSQL | `coalesce($1, 0.0)::numeric` keeps three places, as in DuckDB. `(ts, bytes) > ($1, $2)` and `abs($1)` ask for a cast |
 | Kafka | Five rejected records were not kept when a group of 0.2.0 was deleted before a member of 0.3.0 had run |
 | shipper | A link whose targets have the names of months lost a file |
 

@@ -1,7 +1,7 @@
 package skycube.hub.alerts;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -245,7 +245,8 @@ public final class AlertOutbox {
                 firedAlert.write(out);
                 if (withDeliveries) {
                     out.varint(receivers.size());
-                    receivers.forEach(receiver -> receiver.takeDelivery(firedAlert).write(out, timeOffset));
+                    receivers.forEach(
+                            receiver -> receiver.takeDelivery(firedAlert).write(out, timeOffset));
                 }
             }
             changed.put(owner, out.toArray());

@@ -1,6 +1,5 @@
 package skycube.hub.alerts;
 
-import skycube.cube.Now;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Now;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 

@@ -139,7 +139,9 @@ final class AlertmanagerQueue {
 
     /** The pages of the last {@link #take} that it has taken before. */
     Stream<FiredAlert> repeated() {
-        return underWay.stream().filter(firedAlert -> leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO);
+        return underWay.stream()
+                .filter(firedAlert ->
+                        leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO);
     }
 
     /** Leaves those of the {@link #repeated} pages to the next renewals. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.Now;
+import skycube.testing.KnownBug;
 
 /** Both hubs have paged at one Alertmanager for a window that has ended. East then learns more than west, or learns it sooner. */
 class TwoOutboxesTest {
@@ -74,6 +75,18 @@ class TwoOutboxesTest {
         restartAlertmanager();
         restartWestApart();
         assertThat(run(60)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "Alertmanager keeps no record of an end", failsWith = "fires")
+    void norIfTheAlertmanagerRestartsJustAfterTheEnd() {
+        resolve(east);
+        run(5);
+
+        restartAlertmanager();
+        west.setReach(APART);
+
+        assertThat(run(1_800)).isEmpty();
     }
 
     @Test

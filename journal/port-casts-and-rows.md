@@ -1,0 +1,13 @@
+# Casts at the PostgreSQL port rounded, and rows of parameters were refused
+
+**Found by** an independent test of the port.
+
+**How it showed.** `coalesce($1, 0.0)::numeric` kept three places. `(ts, bytes) > ($1, $2)` and `abs($1)` asked for a cast.
+
+**Cause.** Only a cast directly on a parameter had PostgreSQL's meaning. In DuckDB, `numeric` has three places and `float` seven digits. A parameter within a row had no neighbour to take its type from.
+
+**Fix.** `UnsizedNumberCasts` keeps a constant's digits, and makes any other value a double. `RowComparisons` spells a comparison of rows out by their members.
+
+**Cost.** A computed value has 15 digits under `::numeric`, where PostgreSQL has all.
+
+**Tests.** `ParametersTest`, and `parameters.txt` against a real PostgreSQL.
