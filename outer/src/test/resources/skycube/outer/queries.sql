@@ -226,6 +226,10 @@ SELECT (SELECT owner FROM (FROM owners WHERE price * 1000 <= bytes) ORDER BY pri
 SELECT count(*) FROM requests WHERE EXISTS (FROM unnest(string_split(path, '/')) t(piece) WHERE piece = 'a')
 SELECT count(*) FROM requests WHERE EXISTS (FROM owners, (SELECT domain AS d, status AS s) WHERE d = 'a.com' AND s = 200 AND bytes > 9)
 
+-- A subquery's constant is no column's place.
+SELECT DISTINCT ON (one) domain, n FROM (SELECT domain, 1 AS one, count(*) AS n FROM requests GROUP BY 1) ORDER BY n DESC, domain
+SELECT DISTINCT ON (k) domain, n FROM (SELECT domain, 'x' AS k, count(*) AS n FROM requests GROUP BY 1) ORDER BY n DESC, domain
+
 -- Collations.
 SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'
 SELECT median(domain COLLATE NOCASE), quantile_disc(domain COLLATE NOCASE, [0.01, 0.9])::VARCHAR FROM requests WHERE domain > 'A'

@@ -76,7 +76,7 @@ final class OuterAggregationWriter {
         select.set("qualify", selection.qualify().map(this::overTable).orElse(null));
         return modified(
                 select,
-                selection.distinct().map(this::overTable),
+                selection.distinct().map(this::overTable).map(this::withoutBareConstants),
                 order(
                         clausePushdown.isOrdered() && selection.distinct().isEmpty()
                                 ? List.of(ascending(row))
@@ -95,6 +95,15 @@ final class OuterAggregationWriter {
                 .forEach(place -> items.add(aliased(overTable(sorts.get(place).get("expression")), "_sort" + place)));
         JsonNode select = with(with(draft, "select_list", items), "from_table", tables.table());
         return sorts.isEmpty() ? select : sortedAgain(select, sorts);
+    }
+
+    /** In DISTINCT ON, DuckDB takes a bare integer for a column's place. */
+    private JsonNode withoutBareConstants(JsonNode distinct) {
+        List<JsonNode> terms = distinct.get("distinct_on_targets")
+                .valueStream()
+                .map(term -> Constant.isConstant(term) ? syntax.template("CAST(0 AS BIGINT)") : term)
+                .toList();
+        return with(distinct, "distinct_on_targets", terms);
     }
 
     /** Ties go by the groups. After DISTINCT or unnest, and between grouping sets, they go by all columns too. */
