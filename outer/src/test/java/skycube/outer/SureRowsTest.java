@@ -64,6 +64,21 @@ class SureRowsTest {
                 SELECT domain, count(*) AS n FROM requests GROUP BY 1 QUALIFY dense_rank() OVER (PARTITION BY length(domain) ORDER BY n DESC) <= 6 - %d / 6
                 SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) FROM requests GROUP BY 1 HAVING n > %d ORDER BY n DESC, 1 LIMIT 3
                 SELECT site, r.status, count(path) AS n FROM meanings m LEFT JOIN requests r ON m.status = r.status GROUP BY ALL HAVING n <> %d
+                SELECT DISTINCT status AS n FROM requests GROUP BY status, site HAVING median(latency_us) > 50 * %d
+                SELECT DISTINCT site, count(*) // 4 AS n FROM requests GROUP BY status, site HAVING n >= %d / 9 ORDER BY n DESC, site
+                SELECT DISTINCT owner AS n FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) g JOIN owners USING (domain) WHERE g.n > %d
+                SELECT domain AS n FROM requests GROUP BY 1 HAVING count(*) > 35 UNION SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE n > %d UNION BY NAME SELECT count(*) AS n, domain FROM requests WHERE status < 503 GROUP BY 2
+                SELECT domain AS n FROM requests GROUP BY 1 HAVING count(*) > 20 INTERSECT SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d
+                SELECT domain AS n, site FROM requests GROUP BY ALL HAVING count(*) > %d / 3 INTERSECT SELECT domain, site FROM requests WHERE status = 500 GROUP BY ALL
+                SELECT count(*) AS n FROM (SELECT DISTINCT site, count(*) AS c FROM requests GROUP BY site, domain HAVING c > %d / 3)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE domain IN (SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) WHERE n > 3 AND EXISTS (SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) SEMI JOIN (SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d) USING (domain)
+                FROM (SELECT domain, count(*) AS n FROM requests GROUP BY 1) a SEMI JOIN (SELECT domain, site, count(*) AS e FROM requests GROUP BY ALL) b ON a.domain = b.domain AND e > n * %d / 75
+                SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING domain IN (SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d)
+                SELECT domain, site, count(*) AS n FROM requests WHERE domain IN (SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 50 * %d) GROUP BY ALL
+                SELECT domain, countif(status >= 500) AS n FROM requests WHERE domain IN (SELECT domain FROM requests GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 5) GROUP BY 1 HAVING n > %d / 5
                 SELECT sum(c) AS n, max(c), min(c) FROM (SELECT domain, count(*) AS c FROM requests GROUP BY 1) WHERE c > %d
             SELECT site, count(*) AS n, countif(c > 9) FROM (SELECT site, domain, count(*) AS c FROM requests GROUP BY ALL) WHERE c > 2 GROUP BY site HAVING n > %d / 5
             """.lines();
@@ -138,9 +153,10 @@ class SureRowsTest {
     }
 
     @Test
-    @KnownBug(value = "bounds are not carried through DISTINCT", failsWith = "not to be empty")
-    void soIsOneUnderDistinct() throws Exception {
-        aRowThatPassesByFarIsSureAndKeepsItsLowerBound(
-                "SELECT DISTINCT status AS n FROM requests GROUP BY status, site HAVING median(latency_us) > %d");
+    @KnownBug(value = "bounds are not carried through a correlated subquery", failsWith = "not to be empty")
+    void soIsOneThatACorrelatedSubqueryTests() throws Exception {
+        aRowThatPassesByFarIsSureAndKeepsItsLowerBound("""
+                WITH g AS (SELECT domain, count(*) AS n FROM requests GROUP BY 1)
+                FROM g a WHERE EXISTS (FROM g b WHERE b.domain = a.domain AND b.n > %d)""");
     }
 }

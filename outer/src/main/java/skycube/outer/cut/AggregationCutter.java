@@ -139,7 +139,7 @@ final class AggregationCutter {
         var tables = new GroupTableUnion(read, tests, layout, cutSubqueries);
         var writer = new OuterAggregationWriter(syntax, tables, selection, cutSubqueries);
         selection.calls().forEach(call -> warnOf(call, tables.repeatRowsFor(call)));
-        boolean hasBounds = isWhole && !dependsOnOtherReads();
+        boolean hasBounds = isWhole && !dependsOnOtherReads(filters);
         boolean hasRowColumn = hasBounds && isAligned && selection.distinct().isEmpty();
         boolean dropsLimit = hasRowColumn && keepsPartsRows(folding);
         List<JsonNode> items = isWhole ? Field.values(selection.items()) : List.of();
@@ -160,7 +160,10 @@ final class AggregationCutter {
             boolean isAllKnown = followsPart
                     && parts.texts().size() == 1
                     && bounds.stream().noneMatch(column -> column.kind() == CutQuery.Bounds.NONE);
-            if (isAllKnown || dependsOnOtherReads() || selection.distinct().isPresent() || hasUnnest()) {
+            List<JsonNode> filtersOfRecords = filters.stream()
+                    .filter(test -> !picksGroupsByOtherRead(test))
+                    .toList();
+            if (isAllKnown || dependsOnOtherReads(filtersOfRecords) || hasUnnest()) {
                 return Optional.empty();
             }
             var aggregates = new AggregateBounds(
@@ -208,6 +211,8 @@ final class AggregationCutter {
         return ends.and(List.of(
                 isListed,
                 isWithinLimit,
+                ends.surely(
+                        filters.stream().filter(this::picksGroupsByOtherRead).toList()),
                 ends.surely(folding.having()),
                 ends.surely(selection.qualify().stream().toList())));
     }
@@ -228,10 +233,21 @@ final class AggregationCutter {
         parts.warn("sites keep no totals for this " + functionOf(call) + "(), so its arguments cross as further keys");
     }
 
+    /** Whether such a filter keeps or drops whole groups, and changes nothing about those that it keeps. It is then like a HAVING. */
+    private boolean picksGroupsByOtherRead(JsonNode filter) {
+        return contains(filter, Normalizer::isRecords)
+                && !selection.groups().isEmpty()
+                && selection.hasPlainGroups()
+                && selection.limit().isEmpty()
+                && !selection.has(Trees::isWindow)
+                && read.records().joins().isEmpty()
+                && !read.usesRecords(KeyColumnClassifier.withoutGroups(filter, selection.groups()));
+    }
+
     /** Whether another read decides which records count, or how. The totals of this one then bound nothing. */
-    private boolean dependsOnOtherReads() {
+    private boolean dependsOnOtherReads(List<JsonNode> conditions) {
         return Stream.of(
-                        filters,
+                        conditions,
                         read.records().joins().stream()
                                 .map(join -> join.node().get("right"))
                                 .toList(),

@@ -1,6 +1,7 @@
 package skycube.outer.cut;
 
 import static java.util.Objects.requireNonNull;
+import static skycube.outer.tree.NodeFactory.scalarSubquery;
 import static skycube.outer.tree.NodeFactory.selectFrom;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
@@ -8,6 +9,8 @@ import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.namesOf;
+import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -46,6 +49,9 @@ final class BoundedFromWriter {
     private final List<JsonNode> writtenTables = new ArrayList<>();
 
     private final List<JsonNode> innerConditions = new ArrayList<>();
+
+    /** For each SEMI JOIN, a test that a row surely has a match. */
+    private final List<JsonNode> matchTests = new ArrayList<>();
 
     /** The columns that USING makes in a FULL JOIN. They are the same with or without a match. */
     private final List<JsonNode> mergedKeys = new ArrayList<>();
@@ -108,7 +114,7 @@ final class BoundedFromWriter {
                         optional.contains(table) ? ofOptional : "_0",
                         requireNonNull(byTable.get(table)).isSure()))
                 .toList();
-        return ofRows.and(Lists.concat(tests, List.of(ofRows.surely(conditions))));
+        return ofRows.and(Lists.concat(Lists.concat(tests, matchTests), List.of(ofRows.surely(conditions))));
     }
 
     boolean isTraced(JsonNode tree) {
@@ -166,6 +172,13 @@ final class BoundedFromWriter {
         String type = written.get("join_type").asText();
         Optional<JsonNode> withLeft = from(written.get("left"), cut.get("left")).map(left -> with(cut, "left", left));
         JsonNode right = written.get("right");
+        if (type.equals("SEMI")
+                && ColumnLineage.readsRecords(right)
+                && queries.ofTable(right).orElse(null) instanceof BoundedTable matches) {
+            byTable.put(right, matches);
+            matchTests.add(hasSureMatch(written, matches));
+            return withLeft;
+        }
         if (type.matches("SEMI|ANTI")) {
             areAllRowsInDoubt |= ColumnLineage.readsRecords(right)
                     || syntax.columnsOf(right).isEmpty()
@@ -179,6 +192,26 @@ final class BoundedFromWriter {
             return joined;
         }
         return joined.flatMap(join -> outerJoin(written, join, type));
+    }
+
+    private JsonNode hasSureMatch(JsonNode join, BoundedTable matches) {
+        JsonNode test = rewrite(
+                ofRows.surely(lineage.conditionsOf(join)),
+                node -> lineage.inputOf(node)
+                        .map(input -> qualified(node, input))
+                        .orElse(null));
+        JsonNode rows = selectFrom(List.of(syntax.template("count(*)")), matches.table());
+        return syntax.template(
+                "_0 > 0", scalarSubquery(with(rows, "where_clause", ofRows.and(List.of(matches.isSure(), test)))));
+    }
+
+    /** Within a subquery, a bare name might mean a column of the wrong table. */
+    private JsonNode qualified(JsonNode column, ColumnLineage.Input input) {
+        if (byTable.get(input.table()) instanceof BoundedTable table) {
+            return table.column(input.place());
+        }
+        areAllRowsInDoubt |= namesOf(column).size() == 1;
+        return column;
     }
 
     private Optional<JsonNode> outerJoin(JsonNode written, JsonNode joined, String type) {

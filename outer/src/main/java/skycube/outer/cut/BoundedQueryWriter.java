@@ -6,9 +6,12 @@ import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.is;
+import static skycube.outer.tree.Trees.limitOf;
+import static skycube.outer.tree.Trees.modifier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +23,7 @@ import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.NodeFactory;
 
 /**
- * Carries bounds from the aggregations over the records up through the queries around them: subqueries, joins, filters, UNION ALL and
+ * Carries bounds from the aggregations over the records up through the queries around them: subqueries, joins, filters, UNION, INTERSECT, DISTINCT and
  * further aggregations. A query of any other form gets no bounds, and none of its rows is sure.
  */
 final class BoundedQueryWriter {
@@ -42,6 +45,10 @@ final class BoundedQueryWriter {
 
         JsonNode column(int place) {
             return columnRef(aliasOf(table), columns.get(place));
+        }
+
+        List<JsonNode> ownColumns() {
+            return IntStream.range(0, query.firstEnd()).mapToObj(this::column).toList();
         }
 
         List<String> furtherColumns() {
@@ -75,16 +82,62 @@ final class BoundedQueryWriter {
                         .flatMap(cut -> is(query, "SELECT_NODE")
                                 ? new BoundedSelectWriter(syntax, lineage, this, lineage.selectOf(query))
                                         .write(cut, isSubquery)
-                                : ofUnion(query, cut));
+                                : ofSetOperation(query, cut));
+        if (dropsRepeatedRows(query)) {
+            bounded = bounded.flatMap(rows -> withoutRepeatedRows(query, rows));
+        }
         bounded.ifPresent(known -> syntax.counted(known.query()));
         return bounded;
     }
 
-    /** The ends of a subquery that gives one value, and does not depend on the query around it. It is empty for any other node. */
+    /** Among records, DISTINCT has become a GROUP BY. */
+    private boolean dropsRepeatedRows(JsonNode query) {
+        JsonNode cut = Optional.ofNullable(selections.get(query))
+                .flatMap(OuterSqlFragment::query)
+                .orElse(query);
+        return modifier(cut, "DISTINCT_MODIFIER").isPresent()
+                || !cut.path("setop_all").asBoolean(true);
+    }
+
+    /** Which rows a LIMIT or DISTINCT ON keeps depends on the estimates of the others. */
+    private Optional<BoundedQuery> withoutRepeatedRows(JsonNode query, BoundedQuery rows) {
+        boolean picksRows = limitOf(query).isPresent()
+                || modifier(query, "DISTINCT_MODIFIER")
+                        .filter(distinct -> !distinct.get("distinct_on_targets").isEmpty())
+                        .isPresent();
+        return keysOf(query).filter(_ -> !picksRows).map(isKey -> new DistinctRowsWriter(syntax).write(rows, isKey));
+    }
+
+    private Optional<List<Boolean>> keysOf(JsonNode query) {
+        return syntax.describe(query).map(columns -> new KeyColumnClassifier(lineage).of(query, columns));
+    }
+
+    /** The ends of a subquery that does not depend on the query around it. It is empty for any other node. What stands before an IN must be fixed. */
     Optional<Ends> ofSubquery(JsonNode node) {
-        if (!node.path("subquery_type").asText().equals("SCALAR")) {
-            return Optional.empty();
-        }
+        return switch (node.path("subquery_type").asText()) {
+            case "SCALAR" -> ofScalar(node);
+            case "EXISTS" -> ofMatch(node);
+            case "ANY" ->
+                keysOf(node.at("/subquery/node"))
+                        .filter(isKey -> !isKey.contains(false))
+                        .flatMap(_ -> ofMatch(node));
+            default -> Optional.empty();
+        };
+    }
+
+    /** A test for a match is true of the truth if it is true of the sure rows alone. */
+    private Optional<Ends> ofMatch(JsonNode test) {
+        return ofTable(subqueryTable(test.at("/subquery/node"), "", List.of()))
+                .map(table -> amongSureRows(test, table))
+                .map(isTrue -> new Ends(isTrue, syntax.template("true"), isTrue, false, false));
+    }
+
+    private static JsonNode amongSureRows(JsonNode test, BoundedTable table) {
+        JsonNode rows = with(selectFrom(table.ownColumns(), table.table()), "where_clause", table.isSure());
+        return with(test, "subquery", with(test.get("subquery"), "node", with(rows, GroupTable.OVER_TABLE, "")));
+    }
+
+    private Optional<Ends> ofScalar(JsonNode node) {
         return ofTable(subqueryTable(node.at("/subquery/node"), "", List.of()))
                 .flatMap(table -> table.query()
                         .endsOf(
@@ -120,14 +173,38 @@ final class BoundedQueryWriter {
                 columns);
     }
 
-    private Optional<BoundedQuery> ofUnion(JsonNode union, JsonNode cut) {
-        if (!union.path("setop_type").asText().startsWith("UNION")
-                || !union.path("setop_all").asBoolean()) {
+    private Optional<BoundedQuery> ofSetOperation(JsonNode query, JsonNode cut) {
+        String type = query.path("setop_type").asText();
+        if (!type.matches("UNION.*|INTERSECT")) {
             return Optional.empty();
         }
         return Lists.eachOrNone(
-                        List.of("left", "right"), side -> ofTable(subqueryTable(union.get(side), "", List.of())))
-                .flatMap(sides -> syntax.describe(union).map(columns -> ofUnion(cut, sides, columns)));
+                        List.of("left", "right"), side -> ofTable(subqueryTable(query.get(side), "", List.of())))
+                .flatMap(sides -> type.equals("INTERSECT")
+                        ? ofIntersection(query, cut, sides)
+                        : syntax.describe(query).map(columns -> ofUnion(cut, sides, columns)));
+    }
+
+    /** A row of keys is sure if it is so on both sides. */
+    private Optional<BoundedQuery> ofIntersection(JsonNode query, JsonNode cut, List<BoundedTable> sides) {
+        return keysOf(query)
+                .filter(isKey -> !isKey.contains(false) && dropsRepeatedRows(query))
+                .map(isKey -> {
+                    List<String> names = sides.getFirst().columns().subList(0, isKey.size());
+                    List<JsonNode> own =
+                            names.stream().map(name -> columnRef("_both", name)).toList();
+                    JsonNode test = syntax.template(
+                            "_0 IN (SELECT 1)",
+                            own.size() == 1 ? own.getFirst() : with(syntax.template("row(0)"), "children", own));
+                    JsonNode isSure = syntax.template(
+                            "_0 AND _1", amongSureRows(test, sides.getFirst()), amongSureRows(test, sides.getLast()));
+                    return new BoundedQuery(
+                            selectFrom(
+                                    Lists.concat(own, GroupTable.named("_end", List.of(isSure))),
+                                    subqueryTable(cut, "_both", names)),
+                            Collections.nCopies(own.size(), Optional.empty()),
+                            own.size());
+                });
     }
 
     private BoundedQuery ofUnion(JsonNode cut, List<BoundedTable> sides, List<TypedColumn> columns) {
@@ -170,11 +247,9 @@ final class BoundedQueryWriter {
     }
 
     private static JsonNode withFurtherColumns(BoundedTable side, List<Optional<Ends>> ends) {
-        List<JsonNode> own = IntStream.range(0, side.query().firstEnd())
-                .mapToObj(side::column)
-                .toList();
         return selectFrom(
-                Lists.concat(own, GroupTable.named("_end", BoundedQuery.furtherColumns(ends, side.isSure()))),
+                Lists.concat(
+                        side.ownColumns(), GroupTable.named("_end", BoundedQuery.furtherColumns(ends, side.isSure()))),
                 side.table());
     }
 }

@@ -11,7 +11,6 @@ import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.limitOf;
 import static skycube.outer.tree.Trees.member;
-import static skycube.outer.tree.Trees.modifier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -49,7 +48,6 @@ final class BoundedSelectWriter {
      */
     Optional<BoundedQuery> write(JsonNode cut, boolean isSubquery) {
         boolean isPlain = select.knowsAllItems()
-                && modifier(cut, "DISTINCT_MODIFIER").isEmpty()
                 && !containsOwn(cut.get("select_list"), Trees::isUnnest)
                 && from.isTraced(array(Lists.concat(Field.values(select.items()), select.where())));
         // Further columns would shift the places of a later table's.

@@ -12,6 +12,7 @@ import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.member;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.same;
 
@@ -63,7 +64,9 @@ record BoundsSqlWriter(
     Optional<Ends> of(JsonNode value) {
         return isFixed.test(value)
                 ? Optional.of(ofFixed(value))
-                : leaves.apply(value).or(() -> ofOperation(value));
+                : isSubquery(value) && !member(value, "child").stream().allMatch(isFixed)
+                        ? Optional.empty()
+                        : leaves.apply(value).or(() -> ofOperation(value));
     }
 
     /** A test that is true only if all those conditions are true of the truth. */
@@ -91,6 +94,12 @@ record BoundsSqlWriter(
             case "OPERATOR_CAST" ->
                 Optional.of(surely(condition.get("child"), outcome))
                         .filter(_ -> castTypeOf(condition).equals("BOOLEAN"));
+            case "SUBQUERY" ->
+                Optional.of(condition)
+                        .filter(_ -> outcome
+                                && !condition.get("subquery_type").asText().equals("SCALAR"))
+                        .flatMap(this::of)
+                        .map(Ends::low);
             case "OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL" ->
                 of(operands.getFirst())
                         .map(Ends::hasValue)

@@ -62,11 +62,14 @@ final class KeyColumnClassifier {
 
     /** Whether an item of an aggregation needs only those terms of its GROUP BY, which may have subqueries. */
     static boolean isOfGroups(JsonNode item, List<JsonNode> groups) {
-        return BoundsSqlWriter.isOfKeysOnly(rewrite(
-                item,
-                node -> isExpression(node) && groups.stream().anyMatch(group -> same(group, node))
-                        ? integer(0)
-                        : null));
+        return BoundsSqlWriter.isOfKeysOnly(withoutGroups(item, groups));
+    }
+
+    /** The expression with a constant in the place of each of those terms of GROUP BY. */
+    static JsonNode withoutGroups(JsonNode expression, List<JsonNode> groups) {
+        return rewrite(
+                expression,
+                node -> isExpression(node) && groups.stream().anyMatch(group -> same(group, node)) ? integer(0) : null);
     }
 
     /** @param value one whose names are traced */
