@@ -4,9 +4,15 @@
 
 **Cause.** The site repeats a receipt only for the same body. And a member could not tell compaction from a changed format or from lost records.
 
-**Fix.** The offset's metadata has the batch's number of records. If a compacted topic gives fewer, or retention has cut the batch, the member judges the rest by the format and by the site's own parser, and logs an error.
+**Fix.** The offset's metadata has the batch's number of records. If a compacted topic gives fewer, or retention has cut the batch, the member asks the site about the rest.
 A gap in the offsets would not do as the sign, since transactions leave gaps too.
 
-**What remains.** A record that was rejected only for its time may look good by now. The site keeps no list of a batch's bad lines without its body, so it cannot tell either. Keeping every record would save the good ones twice when the rejected topic is read.
+| who judges the rest | verdict |
+| --- | --- |
+| Nobody: all are kept | The good ones would be saved twice when the rejected topic is read |
+| The member, with the site's parser | The first fix. A record that was rejected only for its time may look good by now, and was lost |
+| **The site, by the clock and schema that it has stored with the receipt** | Chosen. Its 409 lists the bad lines. No stored format changes, and a node of 0.2.0 ignores the bytes that its leader adds |
 
-**Test.** `PartitionFeedTest.aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsMisfitsAreKept`.
+**Cost.** A binary batch that gets 409 is sent once more, as lines. With a site of 0.2.0 the member stops.
+
+**Tests.** `ResentBatchTest.aPartOfASavedBatchIsToldWhichOfItsLinesWereBadThen` and `PartitionFeedTest.aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsBadRecordsAreKept`.

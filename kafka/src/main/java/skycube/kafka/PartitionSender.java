@@ -1,7 +1,5 @@
 package skycube.kafka;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -11,10 +9,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.formats.Json;
-import skycube.formats.LineBoundaries;
 import skycube.formats.LineFormat;
-import skycube.formats.ParsedLine;
 import skycube.shipper.accounting.BodyWriter;
 import skycube.shipper.accounting.ReceiptLineOutcomes;
 import skycube.shipper.delivery.Batch;
@@ -184,38 +179,15 @@ final class PartitionSender {
                 return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
             }
             boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.mayBeCompacted();
-            return isWhole && !wasCompacted
-                    ? Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress))
-                    : new Outcome(
+            return conflict.asPartOfSavedBatch()
+                    .filter(_ -> !isWhole || wasCompacted)
+                    .map(receipt -> new Outcome(
                             after,
                             taken.records().size(),
-                            rejectedWithoutReceipt(progress, taken.records(), batch),
-                            null);
+                            rejectedAmong(progress, taken.records(), batch, receipt),
+                            null))
+                    .orElseGet(() -> Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress)));
         }
-    }
-
-    /** For a saved batch whose receipt cannot be had again. Its records are judged here instead. */
-    private List<RejectedRecord> rejectedWithoutReceipt(
-            Progress progress, List<ConsumerRecord<byte[], byte[]>> records, Batch batch) {
-        LOG.error(
-                "The site has saved the offsets {} to {} of {}, but Kafka has since removed some of them. A record there that the site rejected only for its time is not kept",
-                progress.done(),
-                progress.batchEnd(),
-                producer);
-        ObjectNode receipt = Json.object().put("rejected_count", records.size());
-        ArrayNode rejectedLines = receipt.putArray("rejected_lines");
-        var headers = new PartitionHeaders(format, progress);
-        for (int number = 1; number <= records.size(); number++) {
-            if (headers.parse(records.get(number - 1)) instanceof ParsedLine.Request request
-                    && request.json().length <= LineBoundaries.BATCH_BYTES) {
-                var body = new BodyWriter();
-                body.add(request);
-                if (sender.wouldReject(body.compress())) {
-                    rejectedLines.addArray().add(number).add(number);
-                }
-            }
-        }
-        return rejectedAmong(progress, records, batch, new BatchVerdict.Receipt(receipt, true));
     }
 
     private Batch batchOf(

@@ -23,7 +23,6 @@ import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
-import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -226,23 +225,9 @@ class PartitionFeedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsMisfitsAreKept(boolean isByRetention)
+    void aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsBadRecordsAreKept(boolean isByRetention)
             throws InterruptedException {
-        assertKeptAfterRemoval("junk", isByRetention);
-    }
-
-    @Test
-    void soAreItsRecordsWithBadValues() throws InterruptedException {
-        assertKeptAfterRemoval("{\"ts\":\"never\"}", true);
-    }
-
-    @Test
-    @KnownBug(value = "a site repeats a receipt only for the whole batch", failsWith = "kept")
-    void soIsOneWhoseTimeWasTooFarAheadThen() throws InterruptedException {
-        assertKeptAfterRemoval("{\"ts\":" + (FIRST_MILLIS + 3_600_000) + "}", true);
-    }
-
-    private void assertKeptAfterRemoval(String bad, boolean isByRetention) throws InterruptedException {
+        String bad = "{\"ts\":" + (FIRST_MILLIS + 3_600_000) + "}";
         PartitionFeed first = resumed(Progress.at(0, "fra"));
         fetch(first, 0, 3);
         first.cutBatch(Long.MAX_VALUE, true);
@@ -253,7 +238,8 @@ class PartitionFeedTest {
         second.onFetched(
                 List.of(recordAt(1), new ConsumerRecord<>("edge", 0, 2, null, bad.getBytes(UTF_8))),
                 new OffsetAndMetadata(3));
-        reply = new RetryingSender.Reply(409, "{\"newest_sequence\":3}", 0);
+        reply = new RetryingSender.Reply(409, """
+                {"newest_sequence": 3, "rejected_count": 1, "rejected": [{"line": 2, "error": "bad"}]}""", 0);
 
         commitAndSend(second);
 
@@ -270,11 +256,6 @@ class PartitionFeedTest {
                     return RECEIPT;
                 }
                 return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
-            }
-
-            @Override
-            public boolean wouldReject(byte[] body) {
-                return new String(Zstd.decompress(body), UTF_8).contains("never");
             }
 
             @Override

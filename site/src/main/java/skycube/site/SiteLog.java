@@ -172,7 +172,15 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
         }
     }
 
-    record Conflict(long newestSequence) implements Outcome {}
+    /**
+     * @param ofSameNumber the receipt of the other body that was saved under this number. It is null for an older number, and from a node
+     *     of release 0.2. The intake replaces its bad lines by those that the present body would have had.
+     */
+    record Conflict(long newestSequence, @Nullable Receipt ofSameNumber) implements Outcome {
+        public Conflict(long newestSequence) {
+            this(newestSequence, null);
+        }
+    }
 
     /**
      * The batch is not saved, since it may repeat one of those attempts, whose equal bodies are.

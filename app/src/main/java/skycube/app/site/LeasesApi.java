@@ -104,7 +104,7 @@ record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, Rea
     private void reply(HttpCall call, String producer, SiteLog.Outcome outcome) throws IOException {
         call.reply(
                 200,
-                outcome instanceof SiteLog.Conflict(long newest)
+                outcome instanceof SiteLog.Conflict(long newest, var _)
                         ? replyTo(producer, new LeaseReceipt(null, true, log.sealedBefore()))
                                 .put("sequence", newest)
                         : replyTo(producer, (LeaseReceipt) outcome));

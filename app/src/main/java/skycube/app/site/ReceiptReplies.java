@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
+import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Rejection;
 import skycube.wire.FleetSite;
@@ -54,9 +55,20 @@ final class ReceiptReplies {
                 .findFirst()
                 .map(first -> "no line is good; line %d: %s".formatted(first.line(), first.error()))
                 .orElse("the body holds no records");
-        Problem problem = new Problem(400, detail)
-                .with("rejected", receipt.rejected())
-                .with("rejected_count", receipt.rejectedCount());
+        return withBadLines(new Problem(400, detail), receipt);
+    }
+
+    static Problem problemOf(Conflict conflict) {
+        Problem problem = new Problem(
+                        409,
+                        "this producer's newest batch has sequence " + conflict.newestSequence()
+                                + ": send that very body again, or go on with a higher number")
+                .with("newest_sequence", conflict.newestSequence());
+        return conflict.ofSameNumber() instanceof Receipt receipt ? withBadLines(problem, receipt) : problem;
+    }
+
+    private static Problem withBadLines(Problem problem, Receipt receipt) {
+        problem.with("rejected", receipt.rejected()).with("rejected_count", receipt.rejectedCount());
         return receipt.rejectedLines().isEmpty() ? problem : problem.with("rejected_lines", rangesOf(receipt));
     }
 

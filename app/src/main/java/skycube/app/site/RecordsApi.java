@@ -161,12 +161,7 @@ record RecordsApi(
     private static Receipt receiptOf(SiteLog.Outcome outcome) {
         return switch (outcome) {
             case Receipt receipt -> receipt;
-            case Conflict(long newest) ->
-                throw new Problem(
-                                409,
-                                "this producer's newest batch has sequence " + newest
-                                        + ": send that very body again, or go on with a higher number")
-                        .with("newest_sequence", newest);
+            case Conflict conflict -> throw ReceiptReplies.problemOf(conflict);
             case Refusal refusal -> throw RefusalReplies.problemOf(refusal, "the batch");
             case SiteLog.EqualBodies _, SiteLog.LeaseReceipt _ ->
                 throw new IllegalStateException("a batch got " + outcome);

@@ -88,6 +88,10 @@ class SiteApiTest {
             assertThat(conflict.status()).isEqualTo(409);
             assertThat(conflict.body().path("newest_sequence").asLong()).isEqualTo(7);
         }
+        assertThat(post(1, bytes(line(now(), "/once") + "oops"), named("retrier", 7))
+                        .body()
+                        .toString())
+                .contains("\"status\":409", "\"rejected\":[{\"line\":2,", "\"rejected_count\":1");
         assertThat(exported(0, first, "/once")).hasSize(1);
     }
 

@@ -37,11 +37,6 @@ public final class BinaryFormatNegotiation {
         }
     }
 
-    synchronized boolean isKnownToBeRefused(byte[] body) {
-        return !converter.equals(NONE)
-                && converter.convert(body, System.currentTimeMillis()).isEmpty();
-    }
-
     synchronized void withdraw() {
         stands = false;
     }

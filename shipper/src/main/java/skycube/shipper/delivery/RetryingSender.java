@@ -3,6 +3,7 @@ package skycube.shipper.delivery;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +33,6 @@ public final class RetryingSender {
         /** Tries once. A site that knows no leases says 404. */
         default Reply changeLease(LeaseChange change) throws InterruptedException {
             return new Reply(404, "", 0);
-        }
-
-        /** See {@link RetryingSender#wouldReject}. */
-        default boolean wouldReject(byte[] body) {
-            return false;
         }
 
         /** Whether this node's last reply named that one as the site's leader. */
@@ -86,19 +82,24 @@ public final class RetryingSender {
 
     /** The site has another batch with this number from this producer, or a later one. */
     public static final class SequenceConflict extends ShipperStopException {
-        private final long newest;
+        private final transient JsonNode reply;
 
-        SequenceConflict(long newest) {
+        SequenceConflict(JsonNode reply) {
             super(
                     ShipperStopException.By.SITE,
                     "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
                             + " Put the newest state back. Failing that, empty it and start with --from-end,"
                             + " which sends no line twice, but skips those that were not sent yet");
-            this.newest = newest;
+            this.reply = reply;
         }
 
         public long newest() {
-            return newest;
+            return reply.path("newest_sequence").asLong();
+        }
+
+        /** Which of this body's lines would not have counted as part of the batch that the site has under its number, if the site says. */
+        public Optional<BatchVerdict.Receipt> asPartOfSavedBatch() {
+            return reply.has("rejected_count") ? Optional.of(new BatchVerdict.Receipt(reply, true)) : Optional.empty();
         }
     }
 
@@ -133,7 +134,7 @@ public final class RetryingSender {
                     !reply.json().path("out_of_service").asText().equals("not_yet"));
         }
         if (reply.status() == 409) {
-            throw new SequenceConflict(reply.json().path("newest_sequence").asLong());
+            throw new SequenceConflict(reply.json());
         }
         if (!reply.hasReceipt()) {
             throw new ShipperStopException(
@@ -141,11 +142,6 @@ public final class RetryingSender {
         }
         moveToLeader();
         return new BatchVerdict.Receipt(reply.json(), reply.status() == 200);
-    }
-
-    /** Judges a body of one record, of at most a batch's size, by the site's own parser and last schema. It sends nothing. */
-    public boolean wouldReject(byte[] body) {
-        return nodes.get(node).wouldReject(body);
     }
 
     /** Asks by an empty batch that is meant for no site. */

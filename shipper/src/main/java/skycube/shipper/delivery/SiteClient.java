@@ -127,11 +127,6 @@ public final class SiteClient implements RetryingSender.Destination {
     }
 
     @Override
-    public boolean wouldReject(byte[] body) {
-        return negotiation.isKnownToBeRefused(body);
-    }
-
-    @Override
     public List<RetryingSender.Reply> postTogether(List<Batch> requests) throws InterruptedException {
         return awaitAll(requests.stream().map(this::send).toList());
     }
@@ -239,7 +234,8 @@ public final class SiteClient implements RetryingSender.Destination {
         if (reply.statusCode() != 200
                 && reply.request().headers().allValues("Content-Type").contains(BINARY)) {
             negotiation.withdraw();
-            if (reply.statusCode() == 415) {
+            // Only a conflict over lines says which of them are bad.
+            if (reply.statusCode() == 415 || reply.statusCode() == 409) {
                 return RetryingSender.Reply.none(url + " wants this batch as lines");
             }
         }

@@ -128,7 +128,11 @@ public final class IngestService {
                 if (!outcome.equals(Refusal.OUTDATED) || parses == MAX_PARSES) {
                     decodedBytes.add(body.decodedLength());
                     rejectedLines.add(parsed, request.source(), now.millis());
-                    return outcome instanceof Receipt receipt ? finish(request, receipt, body, parsed) : outcome;
+                    return switch (outcome) {
+                        case Receipt receipt -> finish(request, receipt, body, parsed);
+                        case Conflict conflict -> withBadLinesOf(body, request.format(), conflict);
+                        default -> outcome;
+                    };
                 }
             }
         }
@@ -205,17 +209,39 @@ public final class IngestService {
         ParsedBody parsed = receipt.parseAgainIn() instanceof ParseContext first
                 ? parseAgain(body, first, receipt.saved())
                 : parsedNow;
+        return withBadLinesOf(parsed, receipt);
+    }
+
+    /** A producer whose source has lost part of a saved batch cannot repeat it, and must still learn which of the other lines were bad. */
+    private Conflict withBadLinesOf(RequestBody body, Format format, Conflict conflict) throws BodyException {
+        if (format == Format.BINARY
+                || !(conflict.ofSameNumber() instanceof Receipt saved
+                        && saved.parseAgainIn() instanceof ParseContext first)) {
+            return new Conflict(conflict.newestSequence());
+        }
+        SiteTime then = timeOf(first).rejectingFrom(clock.get().rejectsFrom());
+        ParsedBody parsed =
+                body.parseAsSaved(format, siteSchema.afterGaining(first.gainedFields()), then, Integer.MAX_VALUE);
+        return new Conflict(
+                conflict.newestSequence(),
+                withBadLinesOf(parsed, new Receipt(0, 0, 0, 0, List.of(), parsed.badLineCount())));
+    }
+
+    private static Receipt withBadLinesOf(ParsedBody parsed, Receipt receipt) {
         return receipt.withRejected(
                 parsed.rejections(), parsed.badLineCount() > ParsedBody.MAX_LISTED ? parsed.badRanges() : List.of());
     }
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
     private ParsedBody parseAgain(RequestBody body, ParseContext first, int saved) throws BodyException {
+        return body.parseAsSaved(
+                Format.values()[first.format()], siteSchema.afterGaining(first.gainedFields()), timeOf(first), saved);
+    }
+
+    private SiteTime timeOf(ParseContext first) {
         long rejectsBefore = clock.get().rejectsBefore();
         // A batch from before the site went back to old folders lost no line for that.
-        SiteTime then = SiteTime.exactly(first.clockMillis())
+        return SiteTime.exactly(first.clockMillis())
                 .rejectingBefore(first.clockMillis() >= rejectsBefore ? rejectsBefore : 0);
-        return body.parseAsSaved(
-                Format.values()[first.format()], siteSchema.afterGaining(first.gainedFields()), then, saved);
     }
 }

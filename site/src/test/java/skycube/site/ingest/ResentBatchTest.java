@@ -1,6 +1,7 @@
 package skycube.site.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.ingest.NdjsonReaderTest.GOOD;
 import static skycube.site.ingest.NdjsonReaderTest.NOW;
@@ -22,8 +23,10 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
 import skycube.site.LeaseRequest;
+import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteSchema;
 import skycube.site.SiteTime;
@@ -94,6 +97,20 @@ class ResentBatchTest {
 
         assertThat(send("edge", 1, body, Format.NDJSON)).isEqualTo(first);
         assertThat(send("edge", 2, body, Format.NDJSON).rejectedCount()).isEqualTo(151);
+    }
+
+    @Test
+    void aPartOfASavedBatchIsToldWhichOfItsLinesWereBadThen() throws IOException {
+        String part = String.join("\n", at(NOW - 6 * DAY), at(NOW + DAY), BAD);
+        send("edge", 1, GOOD + "\n" + part, Format.NDJSON);
+        clock += 2 * DAY;
+
+        var conflict = (Conflict) take("edge", 1, part, Format.NDJSON);
+
+        assertThat(requireNonNull(conflict.ofSameNumber()).rejected())
+                .map(Rejection::line)
+                .containsExactly(2, 3);
+        assertThat(take("edge", 0, part, Format.NDJSON)).isEqualTo(new Conflict(1));
     }
 
     @Test
@@ -188,14 +205,18 @@ class ResentBatchTest {
     }
 
     private Receipt send(String producer, long sequence, String body, Format format) throws IOException {
-        Outcome outcome = ingest.take(new IngestService.Request(
+        Outcome outcome = take(producer, sequence, body, format);
+        assertThat(outcome).as(producer).isInstanceOf(Receipt.class);
+        return (Receipt) outcome;
+    }
+
+    private Outcome take(String producer, long sequence, String body, Format format) throws IOException {
+        return ingest.take(new IngestService.Request(
                 new ByteArrayInputStream(body.getBytes(UTF_8)),
                 format,
                 BodyCompression.IDENTITY,
                 new IngestService.Sequence(producer, sequence),
                 "test"));
-        assertThat(outcome).as(producer).isInstanceOf(Receipt.class);
-        return (Receipt) outcome;
     }
 
     private CompletableFuture<Outcome> append(Submission submission) {

@@ -19,7 +19,7 @@ import skycube.site.SiteLog.Trouble;
  *
  * <pre>
  * 0 position saved late sealedBefore rejections rejectedCount     rejections = count (line text)*
- * 1 newestSequence
+ * 1 newestSequence [length outcome]
  * 2 trouble text
  * 3 like 0, and then a context                                    context = clockMillis format+256*gainedFields
  * 4 count attempt:8* newestPosition
@@ -42,7 +42,12 @@ public final class OutcomeCodec {
                     writeContext(context, out);
                 }
             }
-            case Conflict(long newestSequence) -> out.oneByte(1).varint(newestSequence);
+            case Conflict conflict -> {
+                out.oneByte(1).varint(conflict.newestSequence());
+                if (conflict.ofSameNumber() instanceof Receipt receipt) {
+                    out.bytes(encode(receipt));
+                }
+            }
             case EqualBodies(List<Long> attempts, long newestPosition) ->
                 out.oneByte(4).list(attempts, out::fixed).varint(newestPosition);
             case LeaseReceipt receipt -> {
@@ -62,7 +67,7 @@ public final class OutcomeCodec {
         var in = new ByteReader(bytes);
         return switch (in.below(6)) {
             case 0 -> readReceipt(in);
-            case 1 -> new Conflict(in.varint());
+            case 1 -> new Conflict(in.varint(), in.remaining() > 0 ? (Receipt) decode(in.bytes()) : null);
             case 2 -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
             case 3 -> readReceipt(in).withoutRejected(readContext(in));
             case 4 -> new EqualBodies(in.list(in::fixed), in.varint());

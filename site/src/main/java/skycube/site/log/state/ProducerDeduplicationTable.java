@@ -80,9 +80,14 @@ final class ProducerDeduplicationTable {
         return Optional.ofNullable(byName.get(name))
                 .map(Newest::decode)
                 .filter(newest -> sender.sequence() <= newest.sequence())
-                .map(newest -> sender.sequence() == newest.sequence() && sender.bodyHash() == newest.bodyHash()
-                        ? receiptAgain(name, newest)
-                        : new Conflict(newest.sequence()));
+                .map(newest -> {
+                    if (sender.sequence() < newest.sequence()) {
+                        return new Conflict(newest.sequence());
+                    }
+                    return sender.bodyHash() == newest.bodyHash()
+                            ? receiptAgain(name, newest)
+                            : new Conflict(newest.sequence(), newest.receipt().withoutRejected(newest.context()));
+                });
     }
 
     /** Returns false, and changes nothing, if the name is new and there is no room for it. */

@@ -56,7 +56,10 @@ class LogStateTest {
     void anOlderNumberOrAnotherBodyIsAConflict() {
         save(new Sender("p", 5, 99), START);
         assertThat(save(new Sender("p", 4, 99), START)).isEqualTo(new Conflict(5));
-        assertThat(save(new Sender("p", 5, 98), START)).isEqualTo(new Conflict(5));
+        assertThat(save(new Sender("p", 5, 98), START))
+                .isInstanceOfSatisfying(
+                        Conflict.class,
+                        conflict -> assertThat(conflict.newestSequence()).isEqualTo(5));
         assertThat(save(new Sender("p", 9, 99), START)).isInstanceOf(Receipt.class);
     }
 
