@@ -6,23 +6,32 @@
 
 **Cause.** Every stored file has checksums, but the spill is mapped memory and had none. Sites spill in the same way.
 
-**Fix.** Each page of 4 kB has a checksum on the heap. It is a sum over the page's words, so a write updates it without reading the page. A page is checked at its first use in each round.
-A round lasts 1 s, or 5 s for each GB of spill. At damage the node exits with 70, and the spill goes with it.
+**Fix.** Each line of 128 bytes has a checksum of 16 bits on the heap, and every read is followed by a check of its lines. The checksum is a sum over the line's words, so a write only adds its difference.
+One flipped bit is always noticed, and other damage in all but one line of 65,536. At damage the node exits with 70, and the spill goes with it.
 
 | option | verdict |
 | --- | --- |
 | Check the whole table before a final | A table that grows, or is merged into another, has passed the damage on by then. Open answers and frames would go unchecked |
-| Check the page at every access | About 600 ns for each word that is read |
-| Read and write pages ourselves, through a cache | It would be complete. But tables are read by several threads without locks, and the cache would need the memory that is short |
-| Check once in a round (chosen) | See below |
+| Check a page of 4 kB at every access | About 600 ns for each word that is read |
+| Read and write pages ourselves, through a cache | Tables are read by several threads without locks, and the cache would need the memory that is short |
+| Check a page at its first use in each second | Built first. It missed a page that was used, evicted, damaged and read back within that second |
+| Keep the checksums in the spill file | No heap, but a disk that loses a write can lose its checksum's too |
+| Lines of 64 bytes | Built. About 15% faster, for twice the heap |
+| **Lines of 128 bytes** | Chosen |
 
-Only the last was built. Readers run beside the one writer, so each page also has a counter of writes, and a difference counts only if that stood still.
+Readers run beside the one writer, so a slab also has a counter of writes, and a difference counts only if that stood still.
 
-**Cost.** 20 bytes of heap for each page. Adding 4 million rows with 2.5 million keys to a spilled table took 557 to 770 ns a row before, and 724 to 996 ns after, with rounds of 1 s:
-nine passes each, in turn, on a busy machine. Tables on the heap are not affected.
+The first fix also overlooked `SpilledChunks`, in which a site keeps the slices of a held seal. They now go through the same class.
 
-**Tests.** `SpilledBytesTest`. On real processes the hub now exits with 70, and has the true final after its restart.
+**Cost.** A 64th of the spill in heap, and time for tables that have spilled. These are CPU nanoseconds for a set of 1.3 million keys, over nine passes of each in turn, on a crowded machine:
 
-## What remains
+| | once a second | at every read |
+| --- | ---: | ---: |
+| add a key | 933 to 1,155 | 1,556 to 2,094 |
+| read the keys in order | 72 to 147 | 390 to 677 |
+| compare two | 619 to 900 | 1,568 to 2,093 |
 
-A page that is used, evicted, damaged and read back within one round is noticed only at its use in a later round, if there is one. A process is not told when the kernel reads a page back.
+The first fix had already cost about 30% for adding. A leader's cube showed no difference: 0.84 to 1.17 CPU-s per million records before and 0.87 to 1.15 after, in three runs of
+`skycube views leader --rate 50000 --flood 0.67 --minutes 1 --queries 3` with a listing by path and 1 GB of heap. That run does not load a window. Loads and finals of a flood were not timed.
+
+**Tests.** `SpilledBytesTest` and `SpilledChunksTest`. With the first fix, a real hub exited with 70, and had the true final after its restart.

@@ -50,10 +50,11 @@ final class SliceLayer {
     /** Moves the chunks to the start of that room, which has at least its {@link #codedBytes}. Returns the rest of the room. */
     synchronized MemorySegment spillInto(MemorySegment room) {
         long size = SpilledChunks.bytesOf(chunks);
-        spilled = SpilledChunks.write(chunks, room.asSlice(0, size));
+        SpilledChunks moved = SpilledChunks.write(chunks, room.asSlice(0, size));
+        spilled = moved;
         chunks.clear();
         chunks.trim();
-        codedBytes = SPILLED_BYTES;
+        codedBytes = SPILLED_BYTES + moved.bytes().heapBytes();
         return room.asSlice(size);
     }
 
