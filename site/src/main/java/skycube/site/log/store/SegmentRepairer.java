@@ -204,11 +204,10 @@ public final class SegmentRepairer {
         return true;
     }
 
-    /** Returns false if the file may lack batches that the log has added meanwhile, since none is written to a sorted file. */
+    /** Returns false if the file lacks batches that the log has added meanwhile, to the file that the copy has replaced. */
     private boolean install(Path copy, SegmentIndex.Content content) throws IOException {
         Path file = folder.file(content.name());
-        if (!SegmentFile.isSorted(copy) && !SegmentFile.isSorted(file)) {
-            overwrite(copy, file, content.length());
+        if (!SegmentFile.isSorted(copy) && mendsInPlace(copy, file, content)) {
             return true;
         }
         FileOperations.sync(copy);
@@ -216,6 +215,20 @@ public final class SegmentRepairer {
         return store.content(content.name())
                 .map(present -> isSound(file, present))
                 .orElse(true);
+    }
+
+    /** Returns false if the file is sorted, or lies on a part of the disk that fails. It then needs to be replaced. */
+    private boolean mendsInPlace(Path copy, Path file, SegmentIndex.Content content) {
+        try {
+            if (SegmentFile.isSorted(file)) {
+                return false;
+            }
+            overwrite(copy, file, content.length());
+            return isSound(file, content);
+        } catch (IOException e) {
+            LOG.warn("Replacing {}, which cannot be mended in place: {}", file, e.toString());
+            return false;
+        }
     }
 
     /** In place, because the log may be appending to the same file meanwhile. */

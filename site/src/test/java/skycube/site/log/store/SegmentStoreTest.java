@@ -133,6 +133,22 @@ class SegmentStoreTest extends SegmentFixture {
         assertThat(node.file(1)).hasSameBinaryContentAs(sound.file(1));
     }
 
+    /** A link to a folder stands in for a file on a bad sector: it exists, and every read and write of it fails. */
+    @Test
+    void aFileThatCanNeverBeReadIsReplaced() throws Exception {
+        extendHistory(new SplittableRandom(5), 500);
+        var node = new Node("a").catchUp();
+        var sound = new Node("b").catchUp();
+        Files.delete(node.file(1));
+        Files.createSymbolicLink(node.file(1), Files.createDirectory(folder.resolve("unreadable")));
+        node.segments.suspect(List.of(node.store.contents().get(1).name()));
+
+        node.menderFrom(sound).turn();
+
+        assertThat(node.segments.suspectCount()).isZero();
+        assertAnswers(node.store, ALWAYS, history.size());
+    }
+
     @Test
     void anAcceptedLossGivesUpOnlyWhatNoPeerHasAndEvenThatIsCopiedOnceOneDoes() throws Exception {
         extendHistory(new SplittableRandom(13), 500);
