@@ -123,7 +123,12 @@ public final class CertificateChanges {
 
     private void requireTwoAuthorities() {
         if (!hasTwoAuthorities()) {
-            throw outOfOrder("ca.pem has only one authority, so no replacement is under way", "add");
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
+                    ("ca.pem has only the authority that was made at %s, so no replacement is under way. If that is the new one,"
+                                    + " all that is left is to give ca.pem to every node and client. Only to replace it, begin with"
+                                    + " `skycube authority add`")
+                            .formatted(Authority.issuedAt(signer())));
         }
     }
 

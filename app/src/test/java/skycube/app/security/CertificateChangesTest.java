@@ -147,6 +147,19 @@ class CertificateChangesTest {
     }
 
     @Test
+    void aRepeatedRetirementSaysThatTheReplacementIsOver() {
+        changes.addAuthority();
+        changes.useAuthority(() -> {});
+        changes.retireAuthority(() -> {});
+        TrustFile retired = changes.trust();
+
+        assertThatThrownBy(() -> changes.retireAuthority(() -> {}))
+                .hasMessageContaining("all that is left is to give ca.pem to every node")
+                .hasMessageNotContaining("first");
+        assertThat(changes.trust()).isEqualTo(retired);
+    }
+
+    @Test
     void aNodeThatMissedAllStepsTakesTheLastFilesOnlyTogether() {
         Path own = cluster.secrets().credential("east");
         String old = SecretsFolder.read(own);

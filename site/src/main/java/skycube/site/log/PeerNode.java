@@ -22,6 +22,7 @@ import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
 import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.site.log.port.FailedAtPeerException;
+import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.RpcClient;
 import skycube.site.log.port.Tunnel;
@@ -73,6 +74,7 @@ final class PeerNode
     private volatile @Nullable NodeStatus conflicting;
     private volatile @Nullable NodeStatus withOtherFields;
     private volatile boolean isWrongNodeOrVersion;
+    private volatile long certificateRefusedAt = Now.LONG_AGO;
     private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -111,9 +113,15 @@ final class PeerNode
                 && status.identityStatus().hasJoined();
     }
 
-    /** Whether the last call was answered, but showed a wrong schema, folder, address or version at one end or the other. */
+    /**
+     * Whether the node answers, but shows a wrong schema, folder, address, version or certificate at one end or the other. A refusal of
+     * a certificate is remembered for a while, since the next may show only as a broken connection.
+     */
     boolean isMismatched() {
-        return withOtherFields != null || conflicting != null || isWrongNodeOrVersion;
+        return withOtherFields != null
+                || conflicting != null
+                || isWrongNodeOrVersion
+                || time.get().since(certificateRefusedAt) < REDIAL_MILLIS;
     }
 
     /** Empty if the node is unreachable. */
@@ -266,9 +274,17 @@ final class PeerNode
             root = root.getCause();
         }
         isWrongNodeOrVersion = root instanceof CorruptException || root instanceof WrongPeerException;
-        trouble = root instanceof TimeoutException
+        String cause = root instanceof TimeoutException
                 ? "it does not answer in time"
                 : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
+        if (NodeTls.isRefusal(failure)) {
+            certificateRefusedAt = time.get().elapsed();
+            trouble =
+                    "it runs, but a certificate was refused: %s; give both nodes the present ca.pem and their own newest certificates, and check their clocks"
+                            .formatted(cause);
+        } else {
+            trouble = cause;
+        }
         return null;
     }
 

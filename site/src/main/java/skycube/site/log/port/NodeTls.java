@@ -3,13 +3,16 @@ package skycube.site.log.port;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 import skycube.wire.ReloadableTrustManager;
 
 /** Mutual TLS 1.3 between a site's nodes. Certificates name nodes, so the address that was dialled is not checked. */
@@ -25,6 +28,14 @@ public final class NodeTls {
     public NodeTls(X509KeyManager keys, X509TrustManager trust) {
         this.keys = keys;
         this.trust = trust;
+    }
+
+    /** Whether a call failed because this end refused a certificate, or because the other end sent an alert that ended the handshake. */
+    public static boolean isRefusal(@Nullable Throwable failure) {
+        return failure instanceof CertificateException
+                || (failure instanceof SSLHandshakeException
+                        && String.valueOf(failure.getMessage()).contains("Received fatal alert"))
+                || (failure != null && isRefusal(failure.getCause()));
     }
 
     /** Returns once both ends have shown a certificate. */
