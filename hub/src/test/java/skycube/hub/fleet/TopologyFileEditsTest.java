@@ -115,6 +115,24 @@ class TopologyFileEditsTest {
                 .containsEntry("the region of fra", "europe");
     }
 
+    @Test
+    void norDoesItAtTheSecondHubThatRestartsWithThatFileAlthoughTheRetirementHoldsByThen() {
+        Fleet first = fileIn("europe").founded(0);
+        Fleet moved = new TopologyFileEdits(first, fileIn("america"))
+                .applyTo(first, 0)
+                .succeeding(first, 2);
+        Fleet edited = fileServing(Long.MIN_VALUE, 90_000);
+        var restart = new TopologyFileEdits(fileIn("america").withHistory(moved.history()), edited);
+        Fleet retiring = restart.applyTo(moved, 0).succeeding(moved, 3);
+
+        assertThat(restart.applyTo(retiring, 0)).isEqualTo(retiring);
+        assertThat(restart.outdatedIn(retiring)).containsExactly("the region of fra");
+        assertThat(FleetSettings.of(
+                        TopologyFileEdits.withSite(retiring, edited.sites().getFirst(), 0)))
+                .as("what `apply site` makes of it")
+                .containsEntry("the region of fra", "europe");
+    }
+
     /** The cluster has gone from the older file to the newer, with which this hub last started. */
     private static void assertOnlyTheEditAsks(Fleet older, Fleet newer, Fleet edited) {
         Fleet fleet = newer.founded(0).succeeding(older.founded(0), 2);
