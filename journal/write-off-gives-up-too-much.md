@@ -5,6 +5,7 @@
 | seed | cause | fix | why it is safe |
 | --- | --- | --- | --- |
 | 4001531 | A hub dated its reboot for good once the other hub's clock agreed. Both were wrong | The sites' time corrects it once | A hub that hears the sites first has always gone by them |
+| 4001531 again | The one site in reach had a wrong clock too. Its seal lagged, and so fitted the hub's fast clock | A date in the future becomes the present, once a leader's clock agrees with the hub's | The loss has happened by then |
 | 4001636 | An emptied hub was restarted, learnt of a change that it had forgotten, and took that for a second loss of its disk | The first date stands while the hub is still in doubt | A hub in doubt sends no claim, so none can have been lost since |
 | 5000564 | A site had stopped 4 s before a claim, and still seemed in reach. Six sites were behind, a claim names five, and names broke the tie | A claim prefers the sites whose seals are behind | Any choice of sites is safe |
 
@@ -12,4 +13,4 @@ A wrong guess at the third: a test that emptied the hubs before the write-off pa
 
 The limit of five stays, and [the manual](../docs/fleet.md#finals-that-only-one-hub-has) has it.
 
-**Tests.** The three of `WindowsSparedByAWriteOffTest`. Each failed without its fix.
+**Tests.** The four of `WindowsSparedByAWriteOffTest`. Each failed without its fix.

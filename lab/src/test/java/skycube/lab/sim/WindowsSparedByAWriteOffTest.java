@@ -43,6 +43,30 @@ class WindowsSparedByAWriteOffTest {
     }
 
     @Test
+    void alsoIfTheSitesClocksWereTooWrongAtThatRebootToCorrectTheHubs() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.world()
+                .sites()
+                .forEach(site -> site.leader().orElseThrow().machine().setClockOff(-300_000));
+        hubs.machine(EAST).machine().setClockOff(300_000);
+        hubs.reboot(EAST);
+        hubs.run(10);
+        hubs.setAllClocksOff(0);
+        hubs.runUntil(60);
+        hubs.stopSite(1);
+        hubs.runUntil(90);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(60), now));
+        hubs.runUntil(130);
+
+        assertThat(hubs.isFinal(EAST, "s1", 110)).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 70))
+                .as("the window after the reboot")
+                .isTrue();
+    }
+
+    @Test
     void aChangeThatAHubForgotWithItsDiskIsNoSecondLossOfThatDisk() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 4);
         hubs.put(EAST, "all", COUNT);
