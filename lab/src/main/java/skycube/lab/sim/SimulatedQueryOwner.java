@@ -3,7 +3,9 @@ package skycube.lab.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -35,7 +37,8 @@ final class SimulatedQueryOwner {
         STANDING,
         DELETING,
         DELETED,
-        /** Two disks were lost before any site had its last change, so nothing is promised of it. */
+        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or the only hub that ever had it has lost
+         * its disk, and all sites that have it are written off. */
         FORFEIT
     }
 
@@ -52,6 +55,9 @@ final class SimulatedQueryOwner {
     private long nextTryAt;
     private int tries;
     private int copiesLost;
+
+    /** For each hub that was seen to have the query, how many disks it had lost by the latest such time. */
+    private final Map<SimulatedHub, Integer> holders = new HashMap<>();
 
     SimulatedQueryOwner(Simulation simulation, String name, StandingQuery query) {
         this.simulation = simulation;
@@ -120,11 +126,30 @@ final class SimulatedQueryOwner {
         if (now >= nextTryAt && (stage == Stage.PUTTING || stage == Stage.DELETING)) {
             hub.serving().ifPresent(serving -> tryAt(serving, hub.machine().now()));
         }
+        noteHolders();
+        if (hasLostEveryCopy()) {
+            enter(Stage.FORFEIT);
+        }
         requireLastChangeKept();
         readers.forEach(CheckingAnswerReader::act);
         if (roamer != null) {
             roamer.act();
         }
+    }
+
+    private void noteHolders() {
+        world.hubs().stream()
+                .filter(hub -> hub.serving().filter(this::isKnownAt).isPresent())
+                .forEach(hub -> holders.put(hub, hub.disksLost()));
+    }
+
+    /** A query is promised to be on two machines, and not to outlast them both. A deletion is not excused in this way. */
+    private boolean hasLostEveryCopy() {
+        return stage == Stage.STANDING
+                && holders.size() == 1
+                && holders.entrySet().stream().allMatch(held -> held.getKey().disksLost() > held.getValue())
+                && world.hubs().stream().allMatch(hub -> hub.serving().isPresent())
+                && isOnlyAtWrittenOffSites(lastChange());
     }
 
     /** Later checks would fail too, but would not say why. */
@@ -170,6 +195,7 @@ final class SimulatedQueryOwner {
         if (reply instanceof RegistrationResult.Registered registered) {
             enter(Stage.STANDING);
             definition = registered.query().definition();
+            noteHolders();
             requirePrompt(definition);
             var standing = new AcknowledgedQuery(
                     simulation,
