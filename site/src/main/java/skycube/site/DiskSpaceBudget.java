@@ -24,6 +24,11 @@ public final class DiskSpaceBudget {
         return Math.max(0, freeBytes() - reserveBytes * 5 / 4);
     }
 
+    /** How much more the panes may take. Those that let records expire need the reserve, but the log must have room to expire them. */
+    public long bytesForPanes() {
+        return Math.max(0, freeBytes() - reserveBytes / 4);
+    }
+
     /** How much of the views' panes should go, so that half as much as the reserve stays free beside it. */
     public long bytesToFree() {
         return Math.max(0, reserveBytes * 3 / 2 - freeBytes());

@@ -118,7 +118,7 @@ final class SiteNode {
                         each.name(), node.topology().url(each.http()).toString()));
         var disk = new DiskSpaceBudget(node.data().path());
         SpillFiles spill = SpillGcTrigger.start(node.data().path(), disk::bytesForSpill);
-        cube = new SiteCube(cubeParts(spill));
+        cube = new SiteCube(cubeParts(spill, disk));
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
         cube.evaluateWith(new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS)));
         cube.followSchema(schema);
@@ -167,6 +167,7 @@ final class SiteNode {
             HubCheckResults checks = uplink.checksOfLog(log.hubCheckResults());
             log.note(new HubCheckResults(
                     regionsKnownThrough, uplink.schemaConflict(), checks.checkedEpoch(), checks.copyCheck()));
+            log.onStartFollowed(uplink.followedStart());
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
                 log.awaitChange(QUIET_PAUSE);
@@ -274,13 +275,13 @@ final class SiteNode {
         return role;
     }
 
-    private SiteCube.Parts cubeParts(SpillFiles spill) throws IOException {
+    private SiteCube.Parts cubeParts(SpillFiles spill, DiskSpaceBudget disk) throws IOException {
         return new SiteCube.Parts(
                 firstSchema,
                 place(),
                 () -> opened.join().records(),
                 () -> opened.join().peersRollUps(),
-                new FolderPaneStore(folder("panes")),
+                new FolderPaneStore(folder("panes"), disk::bytesForPanes),
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
                 CubeSettings.defaults().withSpill(spill::mapIfRoomy),

@@ -176,6 +176,10 @@ final class CommandRouter {
                 .equals(OptionalLong.of(parts.replica.summary().epochTerm()))) {
             return CompletableFuture.completedFuture(OutcomeCodec.encode(LeaderChangeRetrier.NO_LEADER));
         }
+        if (command instanceof Command.Save save
+                && parts.restoreGuard.refusalOf(save.submission().batch()).orElse(null) instanceof Refusal refusal) {
+            return CompletableFuture.completedFuture(OutcomeCodec.encode(refusal));
+        }
         return pacer.pace(
                 switch (command) {
                     case Command.Save save -> parts.batchGuard.save(save.submission(), encoded);

@@ -46,6 +46,7 @@ final class LogComponents {
     final SiteClock clock = new SiteClock();
     final Proposer proposer = new Proposer(this::proposeEntry);
     final OutdatedBatchGuard batchGuard;
+    final OldFormatRestoreGuard restoreGuard;
     /** It gets a permit for each epoch that is applied, whose checkpoint is due at once. */
     final Semaphore epochsBegun = new Semaphore(0);
 
@@ -85,6 +86,7 @@ final class LogComponents {
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
         segmentRepairer = new SegmentRepairer(store, segments, peers::sourcesOfRecords, peers::keptFrom);
+        restoreGuard = new OldFormatRestoreGuard(this::wouldPutOffBefore);
         batchGuard = new OutdatedBatchGuard(
                 proposer::propose, () -> applied().catalog(), () -> applied().sealedBefore());
         sealer = new Sealer(config, proposer, batchGuard, TICK);
@@ -156,5 +158,10 @@ final class LogComponents {
             LOG.warn("A retry without a producer's name may count twice if this node restarts: {}", e.toString());
             return UnansweredRequestFile.none();
         }
+    }
+
+    private long wouldPutOffBefore(long followedStart) {
+        Replica.Summary applied = replica.summary();
+        return applied.hubCheckResults().wouldPutOffBefore(applied.history(), applied.catalog(), followedStart);
     }
 }

@@ -174,6 +174,11 @@ public final class ReplicatedLog implements SiteLog {
         commands.note(hubChecks);
     }
 
+    /** See {@link OldFormatRestoreGuard#onStartFollowed}. */
+    public void onStartFollowed(long epoch) {
+        parts.restoreGuard.onStartFollowed(epoch);
+    }
+
     @Override
     public SealDigest newestMark() {
         return parts.replica.newestMark();

@@ -90,6 +90,7 @@ final class SealTicker {
     private int savingPeers(boolean areCommitsStuck) {
         return areCommitsStuck
                         || parts.replica.isPuttingOffRecords()
+                        || parts.restoreGuard.isPuttingOffRecords()
                         || diskHealth.fullDisks().refusal().isPresent()
                 ? 0
                 : (int) parts.peers

@@ -27,6 +27,7 @@ final class RestoredLogCheck {
     private long newestDoubtfulEpoch;
     private long newestDoubtfulStartMillis;
     private volatile @Nullable HubCheckResults stored;
+    private volatile long followedStart;
     private volatile HubCheckResults found = HubCheckResults.NONE;
 
     /** Forgets the findings, since the log has that history from now on. */
@@ -50,8 +51,12 @@ final class RestoredLogCheck {
         witnessed = news.epoch() == newestDoubtfulEpoch ? news : witnessed;
     }
 
-    /** Only the fleet says which hubs there are, since the topology may lack one. */
-    void onFollowedBy(List<String> followers, Catalog catalog) {
+    /**
+     * Only the fleet says which hubs there are, since the topology may lack one.
+     *
+     * @param isCatalogCurrent whether the catalog has all of some hub's
+     */
+    void onFollowedBy(List<String> followers, Catalog catalog, boolean isCatalogCurrent) {
         if (newestDoubtfulStartMillis == 0
                 || !(stored instanceof HubCheckResults inLog)
                 || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
@@ -67,6 +72,14 @@ final class RestoredLogCheck {
             long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestDoubtfulEpoch : 0;
             found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
         });
+        if (isCatalogCurrent && !followers.isEmpty() && inLog.with(found).equals(inLog)) {
+            followedStart = newestDoubtfulEpoch;
+        }
+    }
+
+    /** See {@link Uplink#followedStart}. */
+    long followedStart() {
+        return followedStart;
     }
 
     /** See {@link Uplink#checksOfLog}. */

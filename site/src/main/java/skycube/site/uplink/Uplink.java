@@ -207,7 +207,7 @@ public final class Uplink implements Endpoint {
         for (HubConnection hubConnection : hubConnections) {
             regionsKnownThrough = Math.max(regionsKnownThrough, hubConnection.confirmCatalog(sealedBefore, now));
         }
-        restoredLog.onFollowedBy(chains.followers(), catalog);
+        restoredLog.onFollowedBy(chains.followers(), catalog, knowsAllQueries);
         chains.renew(leading.getAsLong(), now);
         sendOrAbandonChain(now);
     }
@@ -282,6 +282,11 @@ public final class Uplink implements Endpoint {
      */
     public HubCheckResults checksOfLog(HubCheckResults stored) {
         return restoredLog.findings(stored);
+    }
+
+    /** The id of the newest start on disks that may be old since which a hub has shared its catalog and followed the log, or 0. Any thread may ask. */
+    public long followedStart() {
+        return restoredLog.followedStart();
     }
 
     /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import skycube.cube.FileOperations;
 
 /** Panes as the files of one folder, which holds nothing else. */
@@ -16,10 +17,21 @@ public final class FolderPaneStore implements PaneStore {
     private static final String DRAFT_SUFFIX = ".draft";
 
     private final Path folder;
+    private final LongSupplier spareBytes;
 
-    /** Makes the folder if need be, and removes the drafts that a crash left in it. */
+    /** A store that may fill its disk. */
     public FolderPaneStore(Path folder) throws IOException {
+        this(folder, () -> Long.MAX_VALUE);
+    }
+
+    /**
+     * Makes the folder if need be, and removes the drafts that a crash left in it.
+     *
+     * @param spareBytes how much more of the disk it may take
+     */
+    public FolderPaneStore(Path folder, LongSupplier spareBytes) throws IOException {
         this.folder = folder;
+        this.spareBytes = spareBytes;
         FileOperations.makeFolder(folder);
         try (var drafts = Files.newDirectoryStream(folder, "*" + DRAFT_SUFFIX)) {
             for (Path draft : drafts) {
@@ -53,6 +65,9 @@ public final class FolderPaneStore implements PaneStore {
         return new Draft() {
             @Override
             public void append(byte[] bytes) throws IOException {
+                if (bytes.length > spareBytes.getAsLong()) {
+                    throw new IOException("what is left of the disk of " + folder + " is kept for the log");
+                }
                 out.write(bytes);
             }
 

@@ -47,20 +47,41 @@ public record HubCheckResults(
      * log waits only after a start on known copies. So does one that has never heard a hub, since a new site must save while cut off.
      */
     public List<Epoch> uncheckedStarts(LogHistory history, Catalog catalog) {
-        Stream<Epoch> newestFirst =
-                history.epochs().reversed().stream().takeWhile(epoch -> epoch.id() != copyCheck.epoch());
         if (catalog.fleet().filter(fleet -> fleet.format() >= 9).isPresent()) {
-            return newestFirst
-                    .takeWhile(epoch -> epoch.id() != checkedEpoch)
-                    .filter(Epoch::mayFollowLoss)
-                    .toList()
-                    .reversed();
+            return allUncheckedStarts(history);
         }
-        return newestFirst
+        return newestFirstSinceVerdict(history)
                 .takeWhile(epoch -> !epoch.lossAccepted())
                 .filter(epoch -> epoch.folders() == LogHistory.Folders.COPIED)
                 .limit(1)
                 .toList();
+    }
+
+    /**
+     * Earlier records would have to wait if the log's fleet had format 9. It is 0 if it has, or if there is no fleet.
+     *
+     * @param followedStart the id of a start that needs no such wait, or 0
+     */
+    public long wouldPutOffBefore(LogHistory history, Catalog catalog, long followedStart) {
+        if (catalog.fleet().filter(fleet -> fleet.format() < 9).isEmpty()) {
+            return 0;
+        }
+        List<Epoch> unchecked = allUncheckedStarts(history);
+        return unchecked.isEmpty() || unchecked.getLast().id() == followedStart
+                ? 0
+                : copyCheck.putsOffBefore(unchecked);
+    }
+
+    private List<Epoch> allUncheckedStarts(LogHistory history) {
+        return newestFirstSinceVerdict(history)
+                .takeWhile(epoch -> epoch.id() != checkedEpoch)
+                .filter(Epoch::mayFollowLoss)
+                .toList()
+                .reversed();
+    }
+
+    private Stream<Epoch> newestFirstSinceVerdict(LogHistory history) {
+        return history.epochs().reversed().stream().takeWhile(epoch -> epoch.id() != copyCheck.epoch());
     }
 
     /** Notes that time for each added field that has none yet. */

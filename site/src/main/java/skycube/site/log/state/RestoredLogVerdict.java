@@ -39,7 +39,7 @@ public record RestoredLogVerdict(long epoch, long rejectsBefore, StartWitnessed 
     }
 
     /** Says why the log cannot save the batch now, if it cannot. */
-    Optional<Refusal> refusalOf(Batch batch, long putOffBefore) {
+    public Optional<Refusal> refusalOf(Batch batch, long putOffBefore) {
         if (putOffBefore > 0 && hasRecordBefore(batch, putOffBefore)) {
             return refusal(
                     ("this site was started on disks that may be old, and takes no record from before %s until both hubs have"
