@@ -12,7 +12,7 @@
 Null itself is in band: -1, or the byte FF. Both sort last as keys, so dictionaries and codecs needed nothing. Filters keep two values, and the binder decides by the number of NOTs whether a null passes.
 A hub widens the open windows of an older release at its first start. At first it dropped them, which made each 503 until it was final. The CPU that the column of zeros costs was not measured.
 
-A condition that every value passes, such as `bytes >= 0`, was dropped from a released plan, and now leaves out nulls. Its id cannot stay, since the query without the condition has it. Letting such a query count nulls would differ from DuckDB, and a second lookup would touch every reader of finals. So a hub copies its finals once, at its first start. Its open windows started without totals, and regressed. They were then kept back until they were final, which for a window of a day is a day of 503. Now the hub copies the former view's totals and coverage to the new id, and the sites' new chains start over on top of them, as after any change of leader. That works only if the `WHERE` alone has changed. A changed `FILTER` can split a total in two or reorder the totals, which every cap and histogram would have to follow. Such a query's windows are still kept back.
+A condition that every value passes, such as `bytes >= 0`, was dropped from a released plan, and now leaves out nulls. Its id cannot stay, since the query without the condition has it. Letting such a query count nulls would differ from DuckDB, and a second lookup would touch every reader of finals. So a hub copies its finals once, at its first start. Its open windows started without totals, and regressed. They were then kept back until they were final, which for a window of a day is a day of 503. Now the hub copies the former view's totals and coverage to the new id, and the sites' new chains start over on top of them, as after any change of leader. A changed `FILTER` [needs its totals rearranged](filter-windows-lost-at-upgrade.md).
 
 **What failed.** Ranges were clamped to -1 as "below all values", so one far below zero matched nulls. `RandomHistoryTest` found it. A rule on a mean lost its pruning while made-up groups could have any number of nulls: 54 kB against a limit of 46 in `TrialTest`.
 

@@ -13,11 +13,23 @@ import skycube.cube.Filter;
  * Rewrites filters so that the usual ways to say one thing come out equal, and so share a view. NOT is pushed down to
  * tests of text, AND and OR are flat and sorted, and the lists and ranges of one column are merged.
  */
-final class FilterNormalizer {
+public final class FilterNormalizer {
     private FilterNormalizer() {}
 
     static Filter of(Filter filter) {
         return of(filter, false);
+    }
+
+    /** The same filter for records whose measures are never null. */
+    public static Filter withoutNullMeasures(Filter normal) {
+        return switch (normal) {
+            case Filter.And(var terms) -> join(true, terms.stream().map(FilterNormalizer::withoutNullMeasures));
+            case Filter.Or(var terms) -> join(false, terms.stream().map(FilterNormalizer::withoutNullMeasures));
+            case Filter.Between(Column.Field field, long low, long high)
+            when field.isMeasure() ->
+                of(new Filter.Between(new Column.Field(field.name(), field.type(), field.index(), false), low, high));
+            case Filter.Between _, Filter.Not _, Filter.In _, Filter.Before _, Filter.Like _ -> normal;
+        };
     }
 
     static List<Filter> conjuncts(Filter filter) {

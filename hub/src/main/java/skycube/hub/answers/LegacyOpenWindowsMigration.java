@@ -1,5 +1,6 @@
 package skycube.hub.answers;
 
+import skycube.hub.ledger.LegacyTotalsMapping;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,22 +23,15 @@ record LegacyOpenWindowsMigration(WindowStore windowStore, Fleet fleet, Now now)
 
     void carryOver(LiveQueryState query, View former) {
         View present = query.sharedPlan().plan().view();
-        if (differOnlyInWhere(former, present)) {
+        if (LegacyTotalsMapping.between(former, present).orElse(null) instanceof LegacyTotalsMapping mapping) {
             RegionPeriod.allOf(fleet)
-                    .forEach(period -> windowStore.copyView(period.idOf(former), period.idOf(present)));
+                    .forEach(period -> windowStore.copyView(period.idOf(former), period.idOf(present), mapping));
         } else {
             LOG.warn(
-                    "A FILTER of the query {} now leaves out nulls, so its open windows have no answer until they are final",
+                    "The query {} needs a total that the former release did not keep, so its open windows have no answer until they are final",
                     query.definition().name());
             windowStore.markLost(shownWindowsOf(query));
         }
-    }
-
-    /** A changed FILTER can split one total into two, or change their order. */
-    private static boolean differOnlyInWhere(View former, View present) {
-        var withPresentWhere =
-                new View(present.filter(), former.keys(), former.measures(), former.distributions(), former.listing());
-        return withPresentWhere.id() == present.id();
     }
 
     /** Those that are not final. A new open answer, which starts without totals, could regress from the last. */

@@ -314,16 +314,19 @@ public final class SiteTotals {
     }
 
     /** Fills these empty totals from those of a release without nulls, so every count of nulls is 0. It leaves out the coarse totals. */
-    void widenFrom(SiteTotals narrow) {
-
+    void widenFrom(SiteTotals narrow, LegacyTotalsMapping mapping) {
         take(narrow.status());
+        if (!mapping.keepsPlaces()) {
+            splits = Map.of();
+            splitBytes = 0;
+        }
         sources.set(narrow.sources());
 
-        delivered = Arrays.copyOf(narrow.delivered, shape.width());
-        bounds.widenFrom(narrow.bounds);
-        groups.widenFrom(narrow.groups);
+        delivered = mapping.apply(narrow.delivered);
+        bounds.widenFrom(narrow.bounds, mapping);
+        groups.widenFrom(narrow.groups, mapping.measures());
         for (int distribution = 0; distribution < histograms.size(); distribution++) {
-            histogram(distribution).widenFrom(narrow.histogram(distribution));
+            histogram(distribution).widenFrom(narrow.histogram(mapping.distributions().get(distribution)), List.of(0));
         }
     }
 

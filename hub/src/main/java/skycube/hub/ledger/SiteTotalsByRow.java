@@ -1,5 +1,6 @@
 package skycube.hub.ledger;
 
+import java.util.List;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -207,22 +208,22 @@ public final class SiteTotalsByRow {
         }
     }
 
-    /** Fills this empty tally from one that has only its first measures. */
-    void widenFrom(SiteTotalsByRow narrow) {
+    /** Fills this empty tally from one that has its first measures at those places. */
+    void widenFrom(SiteTotalsByRow narrow, List<Integer> places) {
         for (int row = 0; row < narrow.size(); row++) {
             var _ = row(narrow.number(row));
         }
-        own = widened(narrow.own);
-        inherited = narrow.inherited == null ? null : widened(narrow.inherited);
+        own = widened(narrow.own, places);
+        inherited = narrow.inherited == null ? null : widened(narrow.inherited, places);
     }
 
     /** A copy with this tally's measures, of which the further ones are empty. */
-    Totals widened(Totals narrow) {
+    Totals widened(Totals narrow, List<Integer> places) {
         var wide = new Totals(own);
         for (int row = 0; row < narrow.size(); row++) {
-            for (int measure = 0; measure < narrow.width(); measure++) {
+            for (int measure = 0; measure < places.size(); measure++) {
                 var total = new ByteWriter();
-                narrow.write(row, measure, total);
+                narrow.write(row, places.get(measure), total);
                 wide.read(wide.ensure(row), measure, new ByteReader(total.toArray()));
             }
         }

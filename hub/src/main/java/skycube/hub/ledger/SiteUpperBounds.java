@@ -201,20 +201,19 @@ final class SiteUpperBounds {
     }
 
     /** See {@link SiteTotals#widenFrom}. */
-    void widenFrom(SiteUpperBounds narrow) {
-        int width = shape.width();
+    void widenFrom(SiteUpperBounds narrow, LegacyTotalsMapping mapping) {
         lastWithheld = narrow.withheld() instanceof Withheld old
                 ? new Withheld(
-                        Arrays.copyOf(old.caps(), width),
-                        Arrays.copyOf(old.totals(), width),
+                        mapping.apply(old.caps()),
+                        mapping.apply(old.totals()),
                         old.pressed(),
                         null,
-                        old.relativeCaps(),
+                        mapping.keepsPlaces() ? old.relativeCaps() : List.of(),
                         old.keys())
                 : null;
         current = (BitSet) narrow.current.clone();
-        caps = narrow.caps == null ? null : Arrays.copyOf(narrow.caps, width);
-        ceilings = narrow.ceilings == null ? null : groups.widened(narrow.ceilings);
+        caps = narrow.caps == null ? null : mapping.apply(narrow.caps);
+        ceilings = narrow.ceilings == null ? null : groups.widened(narrow.ceilings, mapping.measures());
     }
 
     /** @param delivered the site's delivered totals, which the stored form has just before the caps */

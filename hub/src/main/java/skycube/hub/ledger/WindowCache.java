@@ -144,7 +144,7 @@ final class WindowCache {
             slot.shape = in.flag() ? shapes.computeIfAbsent(StatelessValueCodec.readShape(in), shape -> shape) : null;
             slot.hasLostTotals = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
-            if (in.remaining() == 0 && slot.shape != null && mayNeedNullCounts(slot.shape)) {
+            if (in.remaining() == 0 && slot.shape != null) {
                 outdated.add(WindowId.ofKey(key));
             }
         });
@@ -152,22 +152,31 @@ final class WindowCache {
 
     /** Rewrites the totals of a release without nulls in their views' present shapes. Those that cannot be are lost. */
     void addNullCounts(LongFunction<Optional<ViewShape>> shapeOfView) {
-        for (WindowId id : outdated) {
-            if (find(id) instanceof WindowTotals narrow) {
-                var changes = new ArrayList<Store.Change>();
-                ViewShape wide = shapeOfView.apply(id.view()).orElse(null);
-                if (wide != null && narrow.rewriteAs(wide, stepBytes, changes::add)) {
-                    Slot slot = requireNonNull(slots.get(id));
-                    slot.shape = wide;
-                    slot.windowTotals = null;
-                    changes.add(index(id, slot));
-                } else {
-                    discardAsLost(id, changes::add);
-                }
-                store.write(changes);
-            }
-        }
+        outdated.stream()
+                .filter(id -> slots.get(id) instanceof Slot slot && slot.shape != null && mayNeedNullCounts(slot.shape))
+                .forEach(id -> rewrite(id, shapeOfView.apply(id.view()).map(LegacyTotalsMapping::inPlace)));
         outdated.clear();
+    }
+
+    /** Likewise for one view, whose totals may have other places now. */
+    void rearrange(long view, LegacyTotalsMapping mapping) {
+        outdated.stream().filter(id -> id.view() == view).forEach(id -> rewrite(id, Optional.of(mapping)));
+        outdated.removeIf(id -> id.view() == view);
+    }
+
+    private void rewrite(WindowId id, Optional<LegacyTotalsMapping> mapping) {
+        if (find(id) instanceof WindowTotals narrow) {
+            var changes = new ArrayList<Store.Change>();
+            if (mapping.isPresent() && narrow.rewriteAs(mapping.get(), stepBytes, changes::add)) {
+                Slot slot = requireNonNull(slots.get(id));
+                slot.shape = mapping.get().shape();
+                slot.windowTotals = null;
+                changes.add(index(id, slot));
+            } else {
+                discardAsLost(id, changes::add);
+            }
+            store.write(changes);
+        }
     }
 
     /** Counts what the window now takes of the heap. */

@@ -218,7 +218,12 @@ public final class WindowStore {
     }
 
     /** Gives a view that no site has reported yet the totals and the coverage of another. Call it at the start, before {@link #addNullCounts}. */
-    public void copyView(long from, long to) {
+    public void copyView(long from, long to, LegacyTotalsMapping mapping) {
+        copyUnlessReported(from, to);
+        windowCache.rearrange(to, mapping);
+    }
+
+    private void copyUnlessReported(long from, long to) {
         if (from == to || !coverage.of(to).isEmpty()) {
             return;
         }

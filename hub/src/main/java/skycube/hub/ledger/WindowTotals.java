@@ -185,17 +185,15 @@ public final class WindowTotals {
     }
 
     /** Replaces the entries by the same totals with counts of nulls. Returns false if that shape differs otherwise, or they are too large. */
-    boolean rewriteAs(ViewShape wide, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
-        var narrow = new ViewShape(
-                wide.keys(), wide.folds().subList(0, ViewShape.widthBeforeNulls(wide.folds())), wide.distributions());
-        if (!narrow.equals(shape) || !bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
+    boolean rewriteAs(LegacyTotalsMapping mapping, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
+        if (!mapping.fits(shape) || !bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
             return false;
         }
-        var copy = new WindowTotals(id, wide);
+        var copy = new WindowTotals(id, mapping.shape());
         for (int row = 0; row < keys.size(); row++) {
             copy.keys.add(keys.get(row));
         }
-        bySite.sites().forEach(site -> copy.findOrAdd(site).widenFrom(findOrAdd(site)));
+        bySite.sites().forEach(site -> copy.findOrAdd(site).widenFrom(findOrAdd(site), mapping));
         copy.rewrite(changes);
         return true;
     }

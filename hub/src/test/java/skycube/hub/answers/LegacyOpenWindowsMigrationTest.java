@@ -1,5 +1,9 @@
 package skycube.hub.answers;
 
+import java.util.ArrayList;
+import skycube.wire.StatelessValueCodec;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,7 +26,6 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
-import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.Frame;
@@ -49,20 +52,34 @@ final class LegacyOpenWindowsMigrationTest {
         assertKeepsOpenWindow("SELECT domain, count(*) FROM requests WHERE bytes >= 0 GROUP BY domain");
     }
 
-    @Test
-    @KnownBug(value = "its totals cannot be carried over", failsWith = "has no answer until it is final")
-    void soDoesOneWhoseFilterDoes() {
-        assertKeepsOpenWindow("SELECT domain, count(*) FILTER (WHERE bytes >= 0) FROM requests GROUP BY domain");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bytes >= 0",
+                "NOT bytes < 0",
+                "bytes > -5 AND status = 200",
+                "bytes >= 0 OR status = 200",
+                "bytes <> -1 AND NOT (latency_us < 0 OR path = '/')",
+                "bytes < 9 OR bytes >= 9",
+                "status = 1 OR (bytes >= 0 AND (status = 2 OR path = '/'))"
+            })
+    void soDoesOneWhoseFilterDoes(String condition) {
+        assertKeepsOpenWindow("""
+                SELECT domain, count(*) FILTER (WHERE %1$s), count(*) FILTER (WHERE status = 200), max(bytes) FILTER (WHERE %1$s),
+                  sum(bytes), sum(bytes) FILTER (WHERE %1$s), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE %1$s)
+                FROM requests GROUP BY domain""".formatted(condition));
     }
 
     @Test
-    void aWindowWhoseTotalsStayBehindIsKeptBack() {
+    void aTotalThatHasBecomeTwoIsInBoth() {
         String sql = "SELECT domain, count(*) FILTER (WHERE bytes >= 0) FROM requests GROUP BY domain";
         storeAsReleased(sql);
-        startHub(sql);
+        WindowStore windows = startHub(sql);
+        WindowId id = idOf(Plan.compile(Schema.CDN, sql));
 
-        assertThat(startHub(sql).hasLostTotals(idOf(Plan.compile(Schema.CDN, sql))))
-                .isTrue();
+        SiteContribution fra = windows.contribution(FRA, id, windows.totalsOf(id)).orElseThrow();
+
+        assertThat(fra.siteTotals().total(1)).isEqualTo(3);
     }
 
     private void assertKeepsOpenWindow(String sql) {
@@ -97,6 +114,11 @@ final class LegacyOpenWindowsMigrationTest {
         var arrival = new WindowStore.Arrival(
                 "fra", new FrameChainId(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
         openWindows().commit(List.of(arrival), _ -> 1);
+        var index = new ByteWriter().flag(false).flag(true);
+        StatelessValueCodec.write(former.view().shape(), index);
+        var entries = new ArrayList<Store.Change>();
+store.scan(StoreTable.WINDOW_INDEX.prefix(), (window, _) -> entries.add(new Store.Put(window, index.toArray())));
+store.write(entries);
         byte[] key = StoreTable.QUERY_PROGRESS.key().fixed(QUERY_ID).toArray();
         store.write(List.of(new Store.Put(key, new ByteWriter().signed(0).toArray())));
     }
