@@ -19,7 +19,7 @@ import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
-import skycube.duckdb.SharedCapacity;
+import skycube.cube.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;
@@ -110,8 +110,11 @@ final class StreamHandlers {
 
     private void serve(HttpCall call, PageRequest request, List<Wanted> wanted)
             throws IOException, InterruptedException {
+        // Once the stream has begun, it is too late to refuse.
+        for (Wanted one : wanted) {
+            standing.requireSoundCut(one.query);
+        }
         if (request.selection().isSorted()) {
-            // Once the stream has begun, it is too late to refuse.
             wanted.forEach(one ->
                     request.selection().requireFits(standing.cutOf(one.query).names()));
         }

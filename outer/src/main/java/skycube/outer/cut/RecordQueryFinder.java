@@ -195,7 +195,7 @@ final class RecordQueryFinder {
                         .anyMatch(clause -> containsOwn(select.path(clause), Builtins::isAggregate));
     }
 
-    private static boolean groupsByAll(JsonNode select) {
+    static boolean groupsByAll(JsonNode select) {
         return select.get("aggregate_handling").asText().equals("FORCE_AGGREGATES");
     }
 

@@ -69,6 +69,7 @@ public final class StandingAnswerService {
     private final DuckDbPool cutting;
     private final OuterEvaluator evaluator;
     private final OutdatedPartRenewer renewer;
+    private final LastReleaseCutCheck oldCuts;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
@@ -90,6 +91,7 @@ public final class StandingAnswerService {
         this.hub = hub;
         this.lookups = lookups;
         this.cutting = cutting;
+        oldCuts = new LastReleaseCutCheck(schema, lookups, running);
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
                 running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);
@@ -153,37 +155,31 @@ public final class StandingAnswerService {
         return compile(query).cut();
     }
 
-    /** Release 0.2 often stored the wrong verdict with outer SQL, so its queries are looked at again. That waits for a child. */
+    /** It may wait for a child. */
     public boolean hasUpperLimit(QueryDefinition query) {
-        CompiledQuery stored = compile(query);
+        return oldCuts.hasUpperLimit(compile(query));
+    }
+
+    /**
+     * It may wait for a child.
+     *
+     * @throws UnansweredException if the release that added the query may have misread it
+     */
+    public void requireSoundCut(QueryDefinition query) throws InterruptedException {
+        if (oldCuts.refusalOf(query).orElse(null) instanceof String refusal) {
+            throw new UnansweredException(UnansweredException.Reason.FAILED, refusal);
+        }
+    }
+
+    /** It is present if the query's cut is not sound, and while its outer SQL fails for some window. It may wait for a child. */
+    public Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
         try {
-            if (query.hasOuterSql() && CutQueryCodec.isOfLastRelease(query.cut().orElseThrow())) {
-                CutQuery cut = cutAgain(query, stored.cut().tables());
-                return cut.hasOuter()
-                        ? cut.membership().hasUpperLimit()
-                        : Plan.compile(schema.get(), cut.parts().getFirst()).hasUpperLimit();
-            }
-        } catch (SqlException | DuckDbException | UnansweredException e) {
-            LOG.warn("The rule {} is judged as by the release that added it: {}", query.name(), e.getMessage());
+            requireSoundCut(query);
+        } catch (UnansweredException e) {
+            return Optional.of(new QuerySuspension(String.valueOf(e.getMessage()), List.of()));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        return stored.hasUpperLimit();
-    }
-
-    private CutQuery cutAgain(QueryDefinition query, List<TableName> tables) throws InterruptedException {
-        TableCatalog catalog = name -> Optional.of(tables.indexOf(name))
-                .filter(place -> place >= 0)
-                .map(query.cut().orElseThrow().lookups()::get)
-                .map(lookups::upload);
-        try (DuckDbSession session = cutting.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
-            return QueryCutter.standing(session, schema.get(), catalog, query.sql(), _ -> true)
-                    .cut();
-        }
-    }
-
-    /** It is present while the query's outer SQL fails for some window. */
-    public Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
         return evaluator.suspensionOf(query);
     }
 
@@ -229,7 +225,7 @@ public final class StandingAnswerService {
      */
     public boolean follow(
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
-        Optional<QueryDefinition> query = it.definition(name).filter(QueryDefinition::hasOuterSql);
+        Optional<QueryDefinition> query = it.definition(name).filter(known -> known.hasOuterSql() || !oldCuts.isKnownToBeSound(known));
         return query.isEmpty()
                 ? it.follow(name, from, after, follower, now)
                 : new OuterFollower(this, hub, query.get(), after, follower, it.time(now)).follow(it, from);
@@ -237,6 +233,7 @@ public final class StandingAnswerService {
 
     /** The query's answer from those of its parts. */
     WholeAnswer whole(QueryDefinition query, List<Answer> parts) throws InterruptedException {
+        requireSoundCut(query);
         if (!query.hasOuterSql()) {
             return new WholeAnswer(parts.getFirst(), false);
         }

@@ -1,5 +1,9 @@
 package skycube.outer.hub;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.cube.WindowSeries;
 import skycube.outer.Oracle;
-import skycube.testing.KnownBug;
 import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -38,12 +41,33 @@ class CutsOfTheLastReleaseTest {
         assertThat(standing.hasUpperLimit(query)).isFalse();
     }
 
-    @Test
-    @KnownBug(value = "a standing query keeps the cut that it was added with", failsWith = "its part")
-    void soIsWhatTheSitesTotal() throws Exception {
-        QueryDefinition query = stored("SELECT bytes.sum() AS n FROM requests", "SELECT count() AS n FROM requests");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT bytes.sum() AS n FROM requests",
+                "SELECT mode() WITHIN GROUP (ORDER BY status) FROM requests",
+                "SELECT max(trunc(epoch(ts), 1)) FROM requests",
+                "SELECT kind, count(*) FROM (SELECT 'teapot' AS kind FROM requests) GROUP BY ALL",
+                "SELECT status AS a, status AS b, count(*) FROM requests GROUP BY ROLLUP(a, b)",
+                "SELECT count(*) FROM requests WHERE coalesce(domain, '' COLLATE NOCASE) = 'b.com'",
+                "SELECT DISTINCT ON (one) domain FROM (SELECT domain, 1 AS one FROM requests GROUP BY 1)",
+                "FROM range(2) CROSS JOIN (SELECT count(*) AS n FROM requests) FULL JOIN range(3) r(n) USING (n)",
+                "SELECT (SELECT count(r.status) FROM range(2)) FROM requests r"
+            })
+    void aQueryThatWasMisreadGivesNoAnswerAndSaysWhatToDo(String sql) throws Exception {
+        QueryDefinition query = stored(sql, "SELECT count() AS n FROM requests");
 
-        assertThat(standing.cutOf(query).parts().getFirst()).as("its part").contains("sum(");
+        assertThatThrownBy(() -> standing.whole(query, List.of())).hasMessageContaining("add it again");
+        assertThat(standing.suspensionOf(query)).isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT bytes.sum() AS n FROM requests | SELECT bytes.sum() AS n FROM requests
+            SELECT 1 AS k, site, count(DISTINCT path) FROM requests GROUP BY ALL | SELECT site, count(DISTINCT path) FROM requests GROUP BY 1
+            """)
+    void oneThatIsCutAlikeOrHasNoSuchFormGoesOn(String sql, String takenFor) throws Exception {
+        assertThat(standing.suspensionOf(stored(sql, takenFor))).isEmpty();
     }
 
     private static QueryDefinition stored(String sql, String takenFor) throws InterruptedException {

@@ -1,0 +1,122 @@
+package skycube.outer.hub;
+
+import skycube.outer.LookupTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Schema;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.outer.Lookups;
+import skycube.outer.SiteDialectCheck;
+import skycube.outer.UnansweredException;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.FormsMisreadByLastRelease;
+import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.TableCatalog;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+import skycube.wire.QueryDefinition;
+
+/**
+ * A standing query keeps the cut that it was added with, and release 0.2 cut some wrongly. This looks at that release's queries again
+ * (journal/cuts-of-the-last-release.md). Safe for any thread.
+ */
+final class LastReleaseCutCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LastReleaseCutCheck.class);
+
+    private final Supplier<Schema> schema;
+    private final Lookups lookups;
+    private final DuckDbPool pool;
+    /** By the id of each of that release's queries that has been looked at. No more of them are added. */
+    private final Map<Long, Optional<String>> refusals = new ConcurrentHashMap<>();
+
+    LastReleaseCutCheck(Supplier<Schema> schema, Lookups lookups, DuckDbPool pool) {
+        this.schema = schema;
+        this.lookups = lookups;
+        this.pool = pool;
+    }
+
+    /** It needs no child. */
+    boolean isKnownToBeSound(QueryDefinition query) {
+        return !isOfLastRelease(query)
+                || Optional.empty().equals(refusals.computeIfAbsent(
+                                query.id(),
+                                _ -> SiteDialectCheck.planOf(schema.get(), query.sql()).isPresent() ? Optional.empty() : null));
+    }
+
+    /**
+     * Says why the query's answers cannot be trusted, and what to do. That is so if it has a form that was misread, and is cut otherwise now.
+     *
+     * @throws UnansweredException if no child is free to tell
+     */
+    Optional<String> refusalOf(QueryDefinition query) throws InterruptedException {
+        if (!isKnownToBeSound(query) && !refusals.containsKey(query.id())) {
+            try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+                Optional<String> refusal = FormsMisreadByLastRelease.find(session, schema.get(), query.sql())
+                        .or(() -> Optional.of("a lookup with two spellings of one value").filter(_ -> readsRespelledValue(query)))
+                        .filter(_ -> !isCutAlike(session, query))
+                        .map(form -> ("the query \"%s\" has %s, which release 0.2 may have misread when it was added. Delete it and add it again;"
+                                        + " give it a \"from\" to have its past windows made anew")
+                                .formatted(query.name(), form));
+                refusals.put(query.id(), refusal);
+                refusal.ifPresent(reason -> LOG.error("No answers are given and no alerts raised, since {}", reason));
+            } catch (DuckDbException e) {
+                throw new UnansweredException(UnansweredException.Reason.NOT_YET, e.getMessage() + "; ask again");
+            }
+        }
+        return refusals.getOrDefault(query.id(), Optional.empty());
+    }
+
+    /** That release often stored the wrong verdict with outer SQL. */
+    boolean hasUpperLimit(CompiledQuery stored) {
+        QueryDefinition query = stored.definition();
+        if (query.hasOuterSql() && isOfLastRelease(query)) {
+            try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+                CutQuery cut = cutAgain(session, query);
+                return cut.hasOuter()
+                        ? cut.membership().hasUpperLimit()
+                        : Plan.compile(schema.get(), cut.parts().getFirst()).hasUpperLimit();
+            } catch (SqlException | DuckDbException | UnansweredException e) {
+                LOG.warn("The rule {} is judged as by the release that added it: {}", query.name(), e.getMessage());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+        return stored.hasUpperLimit();
+    }
+
+    private static boolean isOfLastRelease(QueryDefinition query) {
+        return query.cut().filter(CutQueryCodec::isOfLastRelease).isPresent();
+    }
+
+    private boolean readsRespelledValue(QueryDefinition query) {
+        return query.cut().orElseThrow().lookups().stream().anyMatch(id -> lookups.upload(id).hasColumnUniqueOnlyAsText());
+    }
+
+    private boolean isCutAlike(DuckDbSession session, QueryDefinition query) {
+        CutQuery stored = CutQueryCodec.load(query.cut().orElseThrow());
+        try {
+            CutQuery present = cutAgain(session, query);
+            return present.parts().equals(stored.parts()) && present.outer().equals(stored.outer());
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {
+        List<Long> uploads = query.cut().orElseThrow().lookups();
+        CutQuery stored = CutQueryCodec.load(query.cut().orElseThrow());
+        TableCatalog catalog = name -> Optional.of(stored.tables().indexOf(name))
+                .filter(place -> place >= 0)
+                .map(uploads::get)
+                .map(lookups::upload);
+        return QueryCutter.standing(session, schema.get(), catalog, query.sql(), _ -> true)
+                .cut();
+    }
+}
