@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-cube</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>

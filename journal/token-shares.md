@@ -18,7 +18,7 @@ We weighed them by arithmetic.
 | Serve the tokens in turn | A slow question holds its process for up to 60 s, and the next turn comes only then |
 | Three quarters of what the others leave (chosen) | It was the HTTP port's rule. Of six places, three greedy tokens get 4, 1 and 1 |
 
-`SharedCapacity` has that rule, and all those limits use it. It lies in the module `duckdb`, which is the only one below all its users.
+`SharedCapacity` has that rule, and all those limits use it. It lies in the module `cube`, below all its users.
 When every place is taken, a free one goes to the oldest waiter that is within its share.
 
 ## The cost
@@ -26,4 +26,4 @@ When every place is taken, a free one goes to the oldest waiter that is within i
 Where the manual gave a small number and more was refused, the total has grown so that one token keeps that number: questions at a hub from 16 to 22, exports from 4 to 6, and large scrapes, long sorts and a site node's processes from 2 to 3.
 The catalog has a second child. Elsewhere one token alone has less than before: 4 of 6 and 3 of 4 processes at a hub, and 96 of 128 sessions with a heap of 1 GB.
 
-Four greedy tokens can still fill four places, and a fifth then waits for one run to end. The sites' processes for expressions have no share, since a site is not told whose view it totals. Nor has the room for cursors.
+Four greedy tokens can still fill four places, and a fifth then waits for one run to end. [Five more limits got shares later](limits-without-shares.md).

@@ -136,14 +136,17 @@ public final class LookupTable implements TableCatalog.Entry {
     /** Whether a column has two spellings of one value, but no text twice. Release 0.2 took it for unique. */
     public boolean hasColumnUniqueOnlyAsText() {
         return IntStream.range(0, headings.size())
-                .filter(place -> headings.get(place).isUnique() && !headings.get(place).hasUniqueValues())
+                .filter(place ->
+                        headings.get(place).isUnique() && !headings.get(place).hasUniqueValues())
                 .anyMatch(this::repeatsValue);
     }
 
     private boolean repeatsValue(int place) {
         var seen = new LongOpenHashSet();
-        return StreamSupport.stream(rows(OptionalLong.empty(), OptionalLong.empty()).spliterator(), false)
-                .anyMatch(row -> row.get(place) != null && !seen.add(Digest.of(row.get(place).toString())));
+        return StreamSupport.stream(
+                        rows(OptionalLong.empty(), OptionalLong.empty()).spliterator(), false)
+                .anyMatch(row -> row.get(place) != null
+                        && !seen.add(Digest.of(row.get(place).toString())));
     }
 
     private List<@Nullable Object> typed(List<@Nullable String> fields) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Filter;
+import skycube.cube.SharedCapacity;
 import skycube.cube.View;
 import skycube.cube.aggregate.LikeMatcher;
 
@@ -19,7 +20,7 @@ import skycube.cube.aggregate.LikeMatcher;
  * One whose WHERE asks for a few values of a text column counts only for records with those. The others share equal patterns.
  */
 public final class ConditionBudget {
-    /** Four times what one query may have. */
+    /** For one token alone. It is four times what one query may have. */
     static final int MAX_TESTS = 4 * ConditionLimits.MAX_TESTS;
 
     static final int MAX_PASSES = 4 * ConditionLimits.MAX_PASSES;
@@ -54,8 +55,9 @@ public final class ConditionBudget {
      * Says why there is no room for one more view, if there is none. One that adds nothing always has room.
      *
      * @param present the views of the queries so far, in any order and with repeats
+     * @param ofOwner those of them that the same token has asked for. It gets only its {@linkplain SharedCapacity share}
      */
-    public static Optional<String> refusal(Stream<View> present, View wanted) {
+    public static Optional<String> refusal(Stream<View> present, Stream<View> ofOwner, View wanted) {
         if (!isCostly(ConditionLimits.of(wanted))) {
             return Optional.empty();
         }
@@ -66,17 +68,20 @@ public final class ConditionBudget {
         }
         var budget = new ConditionBudget();
         costly.forEach(budget::add);
-        long maxTests = Math.max(MAX_TESTS, budget.worst(load -> load.tests));
-        long maxPasses = Math.max(MAX_PASSES, budget.worst(load -> load.passes));
+        long testsBefore = budget.worst(load -> load.tests);
+        long passesBefore = budget.worst(load -> load.passes);
         budget.add(wanted);
+        var own = new ConditionBudget();
+        Stream.concat(ofOwner.filter(costly::contains).distinct(), Stream.of(wanted))
+                .forEach(own::add);
         long tests = budget.worst(load -> load.tests);
         long passes = budget.worst(load -> load.passes);
-        if (passes > maxPasses) {
+        if (passes > passesBefore && !SharedCapacity.allows(own.worst(load -> load.passes), passes, MAX_PASSES)) {
             return Optional.of(
                     "the LIKE patterns of all queries together would need %d passes over a record's texts, and may need %d"
                             .formatted(passes, MAX_PASSES));
         }
-        return tests > maxTests
+        return tests > testsBefore && !SharedCapacity.allows(own.worst(load -> load.tests), tests, MAX_TESTS)
                 ? Optional.of("the queries with over %d tests would together make %d for a record, and may make %d"
                         .formatted(FREE_TESTS, tests, MAX_TESTS))
                 : Optional.empty();

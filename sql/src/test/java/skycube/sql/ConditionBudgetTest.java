@@ -68,7 +68,7 @@ class ConditionBudgetTest {
         for (int n = 0; n < count; n++) {
             View view = Plan.compile(Schema.CDN, "SELECT count(*) FROM requests WHERE " + condition.apply(n))
                     .view();
-            if (ConditionBudget.refusal(taken.stream(), view).isEmpty()) {
+            if (ConditionBudget.refusal(taken.stream(), taken.stream(), view).isEmpty()) {
                 taken.add(view);
             }
         }

@@ -35,7 +35,7 @@ import skycube.sql.Rows;
 public final class AnswerPages {
     private static final Duration TIDY_PAUSE = Duration.ofMillis(100);
     /** The files of cursors may take this many times their memory. */
-    private static final long DISK_FACTOR = 16;
+    private static final long DISK_FACTOR = 22;
 
     /** A run of sorted rows may take this part of the cursors' memory. */
     private static final long RUN_DIVISOR = 32;
@@ -52,6 +52,7 @@ public final class AnswerPages {
     private final RowJsonCache rowJson = new RowJsonCache();
     private final LongAdder refusals = new LongAdder();
 
+    /** @param memoryBytes what the cursors of one token alone may hold of the heap */
     AnswerPages(Supplier<Schema> schema, long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
         this.schema = schema;
         this.folder = folder;
@@ -68,7 +69,7 @@ public final class AnswerPages {
      */
     public static AnswerPages start(Supplier<Schema> schema, long memoryBytes, Path path) throws IOException {
         var pages = new AnswerPages(
-                schema, memoryBytes, new CursorFolder(path, DISK_FACTOR * memoryBytes), SystemClock::elapsed);
+                schema, memoryBytes / 4 * 3, new CursorFolder(path, DISK_FACTOR * memoryBytes), SystemClock::elapsed);
         Thread.ofPlatform().name("cursors").daemon().start(() -> {
             while (true) {
                 pages.tidy();
@@ -213,7 +214,7 @@ public final class AnswerPages {
     }
 
     private Optional<PinnedAnswers.Pin> pin(@Nullable String id, ReaderScope scope, AnswerHeading heading, Rows rows) {
-        Optional<PinnedAnswers.Pin> pin = writer.pin(id, PageCursor.keySuffixOf(scope), heading, rows);
+        Optional<PinnedAnswers.Pin> pin = writer.pin(id, scope, heading, rows);
         if (pin.isEmpty()) {
             refusals.increment();
         }
@@ -292,6 +293,6 @@ public final class AnswerPages {
     }
 
     private static Problem noRoom() {
-        return new Problem(503, "cursors hold all the memory and disk that they may; ask again shortly");
+        return new Problem(503, "cursors hold all the memory and disk that this token may use; ask again shortly");
     }
 }

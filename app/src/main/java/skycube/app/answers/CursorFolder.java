@@ -12,10 +12,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import skycube.cube.FileOperations;
 import skycube.cube.NumberedKeySet;
+import skycube.cube.SharedCapacity;
 
 /**
  * The folder for the revisions that cursors hold. A node cannot do without room on its disk, so they take no more than a
- * quarter of what is free, together with those left over from earlier processes. Safe for any thread.
+ * quarter of what is free, together with those left over from earlier processes. Each token has its {@linkplain SharedCapacity share} of that. Safe for any thread.
  */
 final class CursorFolder {
     private static final int FREE_SHARES = 4;
@@ -26,18 +27,20 @@ final class CursorFolder {
     }
 
     /** Sorting takes a whole revision into memory, so whoever does it holds this. */
-    final Object sorting = new Object();
+    final Object sorting;
 
     private final Path path;
-    private final long maxBytes;
     private final Syncer syncer;
     /** Random at first, so that no name is that of a leftover. */
-    private final AtomicLong files = new AtomicLong(new SecureRandom().nextLong(1L << 62));
+    private final AtomicLong files;
 
-    private final AtomicLong heldBytes = new AtomicLong();
-    private final Map<Object, KeyFile> byLineage = new HashMap<>();
+    private final SharedCapacity room;
+    /** New files count against this owner's share. */
+    private final String owner;
+
+    private final Map<Object, KeyFile> byLineage;
     /** With their sizes. */
-    private final Map<Path, Long> leftovers = new ConcurrentHashMap<>();
+    private final Map<Path, Long> leftovers;
 
     CursorFolder(Path path, long maxBytes) throws IOException {
         this(path, maxBytes, FileOperations::sync);
@@ -47,18 +50,39 @@ final class CursorFolder {
         FileOperations.makeFolder(path);
         this.path = path;
         this.syncer = syncer;
-        this.maxBytes = maxBytes;
+        sorting = new Object();
+        files = new AtomicLong(new SecureRandom().nextLong(1L << 62));
+        room = new SharedCapacity(maxBytes);
+        owner = "";
+        byLineage = new HashMap<>();
+        leftovers = new ConcurrentHashMap<>();
         try (Stream<Path> left = Files.list(path)) {
             for (Path file : left.toList()) {
                 long bytes = Files.size(file);
                 leftovers.put(file, bytes);
-                heldBytes.addAndGet(bytes);
+                room.take(owner, bytes);
             }
         }
     }
 
+    private CursorFolder(CursorFolder whole, String owner) {
+        this.owner = owner;
+        path = whole.path;
+        syncer = whole.syncer;
+        sorting = whole.sorting;
+        files = whole.files;
+        room = whole.room;
+        byLineage = whole.byLineage;
+        leftovers = whole.leftovers;
+    }
+
+    /** The same folder, for writing on behalf of a token's owner. */
+    CursorFolder shareOf(String newOwner) {
+        return new CursorFolder(this, newOwner);
+    }
+
     long heldBytes() {
-        return heldBytes.get();
+        return room.held();
     }
 
     List<Path> leftovers(String kind) {
@@ -105,10 +129,8 @@ final class CursorFolder {
     }
 
     void reserve(long bytes) throws IOException {
-        long allowed = Math.min(maxBytes, (path.toFile().getUsableSpace() + heldBytes()) / FREE_SHARES);
-        if (heldBytes.addAndGet(bytes) > allowed) {
-            release(bytes);
-            throw new IOException(path + " may hold no more than " + allowed + " bytes");
+        if (!room.tryTakeAll(owner, bytes, (path.toFile().getUsableSpace() + heldBytes()) / FREE_SHARES)) {
+            throw new IOException(path + " holds " + heldBytes() + " bytes, and has no more room for this token");
         }
     }
 
@@ -122,6 +144,6 @@ final class CursorFolder {
     }
 
     void release(long bytes) {
-        heldBytes.addAndGet(-bytes);
+        room.giveBack(owner, bytes);
     }
 }

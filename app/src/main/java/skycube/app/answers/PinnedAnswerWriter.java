@@ -1,7 +1,10 @@
 package skycube.app.answers;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
+import skycube.outer.ReaderScope;
 import skycube.sql.Rows;
 
 /**
@@ -21,7 +25,7 @@ final class PinnedAnswerWriter {
     private static final Logger LOG = LoggerFactory.getLogger(PinnedAnswerWriter.class);
 
     private interface Writing {
-        void run() throws IOException;
+        void run(CursorFolder share) throws IOException;
     }
 
     private final PinnedAnswers pins;
@@ -31,7 +35,8 @@ final class PinnedAnswerWriter {
     private final ReentrantLock lock = new ReentrantLock(true);
 
     private final long startedAt;
-    private volatile long failedAt = Now.LONG_AGO;
+    /** By owner, since one that has filled its share of the folder must not keep the others from theirs. */
+    private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
 
     PinnedAnswerWriter(PinnedAnswers pins, CursorFolder folder, LongSupplier elapsed) {
         this.pins = pins;
@@ -44,6 +49,7 @@ final class PinnedAnswerWriter {
         if (elapsed.getAsLong() > startedAt + PinnedAnswers.HOLD_MILLIS) {
             folder.deleteLeftovers();
         }
+        failedAt.values().removeIf(time -> elapsed.getAsLong() > time + PinnedAnswers.HOLD_MILLIS);
         boolean moved = true;
         while (moved) {
             moved = inTurn(() -> pins.isFilling() && moveOldest());
@@ -56,23 +62,23 @@ final class PinnedAnswerWriter {
      *
      * @param id null for any
      */
-    Optional<PinnedAnswers.Pin> pin(@Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
+    Optional<PinnedAnswers.Pin> pin(@Nullable String id, ReaderScope reader, AnswerHeading heading, Rows rows) {
         Optional<PinnedAnswers.Pin> pin =
-                pins.pin(id, suffix, heading, rows).or(() -> makeRoomAndPin(id, suffix, heading, rows));
+                pins.pin(id, reader, heading, rows).or(() -> makeRoomAndPin(id, reader, heading, rows));
         if (pin.isPresent()) {
             try (var _ = pins.hold(pin.get())) {
-                tryDisk(() -> pin.get().recoveryFile.writeTo(folder));
+                tryDisk(reader.owner(), pin.get().recoveryFile::writeTo);
             }
         }
         return pin;
     }
 
     private Optional<PinnedAnswers.Pin> makeRoomAndPin(
-            @Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
+            @Nullable String id, ReaderScope reader, AnswerHeading heading, Rows rows) {
         return inTurn(() -> {
-            Optional<PinnedAnswers.Pin> pin = pins.pin(id, suffix, heading, rows);
+            Optional<PinnedAnswers.Pin> pin = pins.pin(id, reader, heading, rows);
             while (pin.isEmpty() && moveOldest()) {
-                pin = pins.pin(id, suffix, heading, rows);
+                pin = pins.pin(id, reader, heading, rows);
             }
             return pin;
         });
@@ -89,30 +95,34 @@ final class PinnedAnswerWriter {
     }
 
     private boolean moveOldest() {
-        PinnedAnswers.Share oldest = pins.oldestMovable().orElse(null);
-        if (oldest == null || !(oldest.rows.isWritten() || tryDisk(() -> oldest.rows.writeTo(folder)))) {
-            return false;
+        var withoutRoom = new HashSet<String>();
+        while (pins.oldestMovable(withoutRoom).orElse(null) instanceof PinnedAnswers.Share oldest) {
+            if (oldest.rows.isWritten() || tryDisk(oldest.owner, oldest.rows::writeTo)) {
+                oldest.rows.leaveMemory();
+                pins.discharge(oldest);
+                return true;
+            }
+            withoutRoom.add(oldest.owner);
         }
-        oldest.rows.leaveMemory();
-        pins.discharge(oldest);
-        return true;
+        return false;
     }
 
     /** Whether it was done. After a failure the disk is left alone for a while. */
-    private boolean tryDisk(Writing writing) {
-        if (elapsed.getAsLong() < failedAt + RETRY_MILLIS) {
+    private boolean tryDisk(String owner, Writing writing) {
+        long lastFailure = failedAt.getOrDefault(owner, Now.LONG_AGO);
+        if (elapsed.getAsLong() < lastFailure + RETRY_MILLIS) {
             return false;
         }
         try {
-            writing.run();
+            writing.run(folder.shareOf(owner));
             return true;
         } catch (IOException e) {
-            if (elapsed.getAsLong() > failedAt + PinnedAnswers.HOLD_MILLIS) {
+            if (elapsed.getAsLong() > lastFailure + PinnedAnswers.HOLD_MILLIS) {
                 LOG.warn(
                         "Cursors stay in memory, so a restart ends them and large answers may be refused: {}",
                         e.toString());
             }
-            failedAt = elapsed.getAsLong();
+            failedAt.put(owner, elapsed.getAsLong());
             return false;
         }
     }

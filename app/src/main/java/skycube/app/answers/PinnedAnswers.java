@@ -9,16 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
+import skycube.cube.SharedCapacity;
+import skycube.outer.ReaderScope;
 import skycube.sql.Rows;
 
 /**
  * The answers that cursors point into, and what they cost of the heap. None is dropped early: when memory is short a new
  * pin is refused instead, until the {@link PinnedAnswerWriter} has made room. The last quarter is kept for small answers, so that
- * they never wait for a huge one. No method waits for a disk.
+ * they never wait for a huge one. Each token has its {@linkplain SharedCapacity share}, against which a pin and its rows count if it was the first to ask for them. No method waits for a disk.
  */
 final class PinnedAnswers {
     /** The promised 30 s, and time for the page that carries the cursor to reach its reader. */
@@ -44,13 +47,15 @@ final class PinnedAnswers {
         final PinnedRows rows;
         final PinRecoveryFile recoveryFile;
 
+        private final String owner;
         private final Share share;
         private long expiresAt;
         private int holds;
 
-        private Pin(String id, String suffix, AnswerHeading heading, Share share) {
+        private Pin(String id, ReaderScope reader, AnswerHeading heading, Share share) {
             this.id = id;
-            this.key = id + suffix;
+            this.key = id + PageCursor.keySuffixOf(reader);
+            this.owner = reader.owner();
             this.heading = heading;
             this.rows = share.rows;
             this.recoveryFile = new PinRecoveryFile(key, heading, rows);
@@ -61,11 +66,13 @@ final class PinnedAnswers {
     /** Revisions that differ only in coverage, and queries with equal plans, share their rows, which count once. */
     static final class Share {
         final PinnedRows rows;
+        final String owner;
 
         private final List<Pin> pins = new ArrayList<>();
         private long chargedBytes;
 
-        private Share(PinnedRows rows) {
+        private Share(PinnedRows rows, String owner) {
+            this.owner = owner;
             this.rows = rows;
         }
     }
@@ -83,10 +90,12 @@ final class PinnedAnswers {
     /** One reader must not be able to guess the cursor of another. */
     private final SecureRandom ids = new SecureRandom();
 
-    private long heldBytes;
+    private final SharedCapacity memory;
 
+    /** @param budgetBytes what one token alone may hold */
     PinnedAnswers(long budgetBytes, LongSupplier elapsed) {
         this.budgetBytes = budgetBytes;
+        memory = new SharedCapacity(budgetBytes / 3 * 4);
         this.elapsed = elapsed;
     }
 
@@ -95,16 +104,18 @@ final class PinnedAnswers {
      *
      * @param id null for any
      */
-    synchronized Optional<Pin> pin(@Nullable String id, String suffix, AnswerHeading heading, Rows rows) {
+    synchronized Optional<Pin> pin(@Nullable String id, ReaderScope reader, AnswerHeading heading, Rows rows) {
+        String suffix = PageCursor.keySuffixOf(reader);
         dropExpired();
-        Share share = Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows)));
+        Share share =
+                Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows), reader.owner()));
         Optional<Pin> known = id != null
                 ? Optional.ofNullable(byKey.get(id + suffix))
                 : share.pins.stream()
                         .filter(pin -> pin.heading.equals(heading) && pin.key.equals(pin.id + suffix))
                         .findFirst();
         return known.or(() -> admit(
-                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), suffix, heading, share),
+                        new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), reader, heading, share),
                         rows))
                 .map(this::renew);
     }
@@ -126,7 +137,7 @@ final class PinnedAnswers {
 
     synchronized long heldBytes() {
         dropExpired();
-        return heldBytes;
+        return memory.held();
     }
 
     /** Whether it is time to move rows out, which is long before any pin would be refused. */
@@ -134,14 +145,16 @@ final class PinnedAnswers {
         return heldBytes() > budgetBytes / 4;
     }
 
-    synchronized Optional<Share> oldestMovable() {
-        return movable.stream().findFirst();
+    synchronized Optional<Share> oldestMovable(Set<String> passedOwners) {
+        return movable.stream()
+                .filter(share -> share.rows.isWritten() || !passedOwners.contains(share.owner))
+                .findFirst();
     }
 
     /** Its rows have moved or expired. */
     synchronized void discharge(Share share) {
         movable.remove(share);
-        heldBytes -= share.chargedBytes;
+        memory.giveBack(share.owner, share.chargedBytes);
         share.chargedBytes = 0;
     }
 
@@ -158,7 +171,7 @@ final class PinnedAnswers {
         // An answer beyond any share must still be readable. At half the budget, only one such is held at a time.
         long rowBytes = share.pins.isEmpty() ? Math.min(rows.memoryBytes(), budgetBytes / 2) : 0;
         long bytes = ownBytes(pin.heading) + rowBytes;
-        if (heldBytes + bytes > (bytes > budgetBytes / 1_000 ? budgetBytes / 4 * 3 : budgetBytes)) {
+        if (!memory.tryTakeAll(pin.owner, bytes, bytes > budgetBytes / 1_000 ? budgetBytes : Long.MAX_VALUE)) {
             return Optional.empty();
         }
         if (rowBytes >= LEAST_MOVED_BYTES && rows.listing().isPresent()) {
@@ -167,7 +180,6 @@ final class PinnedAnswers {
         shares.put(rows, share);
         share.pins.add(pin);
         share.chargedBytes += rowBytes;
-        heldBytes += bytes;
         return Optional.of(pin);
     }
 
@@ -195,7 +207,7 @@ final class PinnedAnswers {
     private void drop(Pin pin) {
         Share share = pin.share;
         share.pins.remove(pin);
-        heldBytes -= ownBytes(pin.heading);
+        memory.giveBack(pin.owner, ownBytes(pin.heading));
         discards.add(pin.recoveryFile::discard);
         if (share.pins.isEmpty()) {
             share.rows.original().ifPresent(shares::remove);

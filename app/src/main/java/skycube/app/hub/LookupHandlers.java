@@ -4,12 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.security.TokenGrant;
+import skycube.cube.SharedCapacity;
 import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;
@@ -23,11 +22,13 @@ final class LookupHandlers {
     /** The second machine may be behind a thin link. */
     private static final long CONFIRM_MILLIS = 60_000;
 
+    private static final long TRANSFER_WAIT_MILLIS = 5_000;
+
     private final HubCaller hubCaller;
     private final Lookups lookups;
 
     /** Each takes several times its file's size of the heap. */
-    private final Semaphore transfers = new Semaphore(2);
+    private final SharedCapacity transfers = new SharedCapacity(3);
 
     LookupHandlers(HubCaller hubCaller, Lookups lookups) {
         this.hubCaller = hubCaller;
@@ -37,12 +38,12 @@ final class LookupHandlers {
     void put(HttpCall call) throws IOException, InterruptedException {
         String name = name(call);
         byte[] content;
-        enter();
+        enter(call);
         try {
             byte[] file = call.body(LookupTable.MAX_CSV_BYTES);
             content = Problem.ifInvalid(() -> LookupTable.encode(file));
         } finally {
-            transfers.release();
+            transfers.giveBack(call.grant().owner(), 1);
         }
         var table = new LookupTable(content);
         if (!table.isReadAlikeBy(hubCaller.hub().fleet().format())) {
@@ -57,11 +58,11 @@ final class LookupHandlers {
     void get(HttpCall call) throws IOException, InterruptedException {
         LookupTable table =
                 lookups.current(name(call)).orElseThrow(() -> unknown(call)).table();
-        enter();
+        enter(call);
         try {
             call.reply(200, "text/csv; charset=utf-8", table.csv());
         } finally {
-            transfers.release();
+            transfers.giveBack(call.grant().owner(), 1);
         }
     }
 
@@ -117,8 +118,8 @@ final class LookupHandlers {
         return name;
     }
 
-    private void enter() throws InterruptedException {
-        if (!transfers.tryAcquire(5, TimeUnit.SECONDS)) {
+    private void enter(HttpCall call) throws InterruptedException {
+        if (!transfers.awaitPlace(call.grant().owner(), TRANSFER_WAIT_MILLIS, () -> false)) {
             throw new Problem(429, "this hub is busy with other lookups; ask again");
         }
     }

@@ -256,6 +256,20 @@ class AnswerPagesTest {
         }
     }
 
+    @Test
+    void aTokenThatTakesAllTheCursorsThatItCanLeavesMemoryAndDiskForAnother(@TempDir Path folder) throws Exception {
+        var node = new AnswerPages(() -> Schema.CDN, 200_000, new CursorFolder(folder, 20_000, _ -> {}), elapsed::get);
+        Answer answer = stored(7, 50, 42, List.of());
+        int taken = 0;
+        while (node.first("q" + taken, answer, ofCustomer("rival")).isPresent()) {
+            taken++;
+        }
+        int files = folder.toFile().list().length;
+
+        assertThat(node.first("the other query", answer, ofCustomer("shop"))).isPresent();
+        assertThat(folder.toFile().list()).hasSizeGreaterThan(files);
+    }
+
     private static PageRequest ofCustomer(String owner) {
         var scope = new ReaderScope(owner, Optional.of("status = 7"), List.of(), Quota.UNLIMITED);
         return new PageRequest(4, 0, RowSelection.ALL, HeadingDetailLevel.FULL, scope);

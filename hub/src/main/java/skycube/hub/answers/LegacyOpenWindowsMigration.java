@@ -1,11 +1,11 @@
 package skycube.hub.answers;
 
-import skycube.hub.ledger.LegacyTotalsMapping;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.View;
+import skycube.hub.ledger.LegacyTotalsMapping;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Fleet;

@@ -1,14 +1,17 @@
 package skycube.hub.catalog;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import skycube.cube.SharedCapacity;
 import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
 
 /**
  * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node
  * sends, so two hubs that each filled the catalog while apart can merge, up to twice these limits. One-time questions
- * have a separate quota, so a full catalog does not stop them.
+ * have a separate quota, so a full catalog does not stop them. The limits are what one owner alone gets, and the others have their {@linkplain SharedCapacity shares} beyond that.
  */
 final class CatalogQuota {
     static final int MAX_QUERIES = 20_000;
@@ -27,12 +30,20 @@ final class CatalogQuota {
     private final Usage lookups = new Usage("pieces of lookups", MAX_LOOKUP_PIECES, MAX_LOOKUP_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
 
+    private record Amount(long count, long bytes) {
+        static final Amount NONE = new Amount(0, 0);
+
+        Amount plus(Amount other) {
+            return new Amount(count + other.count, bytes + other.bytes);
+        }
+    }
+
     private static final class Usage {
         final String what;
         final int maxCount;
         final long maxBytes;
-        int count;
-        long bytes;
+        final Map<String, Amount> byOwner = new HashMap<>();
+        Amount all = Amount.NONE;
 
         Usage(String what, int maxCount, long maxBytes) {
             this.what = what;
@@ -54,21 +65,32 @@ final class CatalogQuota {
         return refusal(List.of(wanted));
     }
 
-    /** @param wanted entries of one kind */
+    /** @param wanted entries of one kind and owner */
     Optional<String> refusal(List<QueryDefinition> wanted) {
         Usage usage = usageOf(wanted.getFirst());
         long bytes = wanted.stream().mapToLong(QueryDefinition::bytes).sum();
-        if (usage.count + wanted.size() <= usage.maxCount && usage.bytes + bytes <= usage.maxBytes) {
+        var added = new Amount(wanted.size(), bytes);
+        Amount own = usage.byOwner
+                .getOrDefault(wanted.getFirst().owner(), Amount.NONE)
+                .plus(added);
+        Amount all = usage.all.plus(added);
+        if (SharedCapacity.allows(own.count, all.count, usage.maxCount)
+                && SharedCapacity.allows(own.bytes, all.bytes, usage.maxBytes)) {
             return Optional.empty();
         }
         return Optional.of("there are %d %s, in %d bytes, and this one takes %d more. The limits are %d and %d bytes"
-                .formatted(usage.count, usage.what, usage.bytes, bytes, usage.maxCount, usage.maxBytes));
+                .formatted(usage.all.count, usage.what, usage.all.bytes, bytes, usage.maxCount, usage.maxBytes));
     }
 
     private void count(Catalog.Entry entry, int sign) {
         Usage usage = usageOf(entry);
-        usage.count += entry instanceof QueryDefinition definition && !definition.deleted() ? sign : 0;
-        usage.bytes += (long) sign * entry.bytes();
+        boolean isLive = entry instanceof QueryDefinition definition && !definition.deleted();
+        var change = new Amount(isLive ? sign : 0, (long) sign * entry.bytes());
+        usage.all = usage.all.plus(change);
+        if (entry instanceof QueryDefinition definition) {
+            usage.byOwner.merge(definition.owner(), change, Amount::plus);
+            usage.byOwner.remove(definition.owner(), Amount.NONE);
+        }
     }
 
     private Usage usageOf(Catalog.Entry entry) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -231,10 +232,15 @@ public final class CatalogWriter {
                 .map(part -> Plan.compileStored(links.sites().fleet().schema(), part.sql())
                         .view())
                 .toList();
+        Predicate<QueryDefinition> isOfKind = known -> known.isLookBack() == wanted.isLookBack();
+        Predicate<QueryDefinition> isOwn = isOfKind.and(known -> known.owner().equals(wanted.owner()));
         return IntStream.range(0, views.size())
                 .mapToObj(part -> ConditionBudget.refusal(
                         Stream.concat(
-                                answers.plans().viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
+                                answers.plans().viewsOfQueries(isOfKind),
+                                views.stream().limit(part)),
+                        Stream.concat(
+                                answers.plans().viewsOfQueries(isOwn),
                                 views.stream().limit(part)),
                         views.get(part)))
                 .flatMap(Optional::stream)

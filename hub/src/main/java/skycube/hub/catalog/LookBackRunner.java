@@ -36,7 +36,7 @@ public final class LookBackRunner {
     }
 
     public CompletableFuture<AnswerReply> ask(
-            String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
+            String sql, Span span, String owner, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
         boolean listsRecords = Plan.compile(links.sites().fleet().schema(), sql).listsRecords();
         var question = new QueryDefinition(
                 writer.nextId(),
@@ -45,7 +45,7 @@ public final class LookBackRunner {
                 WindowSeries.once(span),
                 Span.SLICE_MILLIS,
                 false,
-                "",
+                owner,
                 writer.time(),
                 false);
         if (writer.tryAdd(question).orElse(null) instanceof String refusal) {

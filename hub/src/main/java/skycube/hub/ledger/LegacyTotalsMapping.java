@@ -1,17 +1,14 @@
 package skycube.hub.ledger;
 
-import skycube.sql.FilterNormalizer;
-import java.util.Comparator;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Column;
-import skycube.cube.Filter;
 import skycube.cube.Fold;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
+import skycube.sql.FilterNormalizer;
 
 /**
  * Where a release without nulls kept each of a view's totals. That release dropped a FILTER such as {@code bytes >= 0}, so one of its totals can
@@ -25,14 +22,19 @@ public record LegacyTotalsMapping(ViewShape shape, List<Integer> measures, List<
     static LegacyTotalsMapping inPlace(ViewShape shape) {
         return new LegacyTotalsMapping(
                 shape,
-                IntStream.range(0, ViewShape.widthBeforeNulls(shape.folds())).boxed().toList(),
+                IntStream.range(0, ViewShape.widthBeforeNulls(shape.folds()))
+                        .boxed()
+                        .toList(),
                 IntStream.range(0, shape.distributions()).boxed().toList());
     }
 
     /** It is empty if the former view lacks one of the totals. */
     public static Optional<LegacyTotalsMapping> between(View former, View present) {
-        List<Integer> measures = measuresOf(present).map(measuresOf(former).toList()::indexOf).toList();
-        List<Integer> distributions = distributionsOf(present).map(distributionsOf(former).toList()::indexOf).toList();
+        List<Integer> measures =
+                measuresOf(present).map(measuresOf(former).toList()::indexOf).toList();
+        List<Integer> distributions = distributionsOf(present)
+                .map(distributionsOf(former).toList()::indexOf)
+                .toList();
         return Optional.of(new LegacyTotalsMapping(present.shape(), measures, distributions))
                 .filter(_ -> !measures.contains(-1) && !distributions.contains(-1));
     }
@@ -42,7 +44,8 @@ public record LegacyTotalsMapping(ViewShape shape, List<Integer> measures, List<
                 && distributions.stream().allMatch(place -> place < former.distributions())
                 && IntStream.range(0, measures.size())
                         .allMatch(measure -> measures.get(measure) < former.width()
-                                && former.folds().get(measures.get(measure)) == shape.folds().get(measure));
+                                && former.folds().get(measures.get(measure))
+                                        == shape.folds().get(measure));
     }
 
     /** Whether what names a total by its place still holds. */
@@ -66,6 +69,7 @@ public record LegacyTotalsMapping(ViewShape shape, List<Integer> measures, List<
 
     private static Stream<String> distributionsOf(View view) {
         return view.distributions().stream()
-                .map(values -> values.column().canonical() + FilterNormalizer.withoutNullMeasures(values.filter()).canonical());
+                .map(values -> values.column().canonical()
+                        + FilterNormalizer.withoutNullMeasures(values.filter()).canonical());
     }
 }

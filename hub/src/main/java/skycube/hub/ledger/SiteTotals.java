@@ -326,7 +326,8 @@ public final class SiteTotals {
         bounds.widenFrom(narrow.bounds, mapping);
         groups.widenFrom(narrow.groups, mapping.measures());
         for (int distribution = 0; distribution < histograms.size(); distribution++) {
-            histogram(distribution).widenFrom(narrow.histogram(mapping.distributions().get(distribution)), List.of(0));
+            histogram(distribution)
+                    .widenFrom(narrow.histogram(mapping.distributions().get(distribution)), List.of(0));
         }
     }
 

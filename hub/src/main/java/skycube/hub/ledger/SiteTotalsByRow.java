@@ -1,8 +1,8 @@
 package skycube.hub.ledger;
 
-import java.util.List;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;

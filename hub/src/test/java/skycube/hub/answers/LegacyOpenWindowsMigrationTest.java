@@ -1,14 +1,13 @@
 package skycube.hub.answers;
 
-import java.util.ArrayList;
-import skycube.wire.StatelessValueCodec;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteWriter;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
@@ -33,6 +32,7 @@ import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.QueryDefinition;
 import skycube.wire.Report;
+import skycube.wire.StatelessValueCodec;
 
 /** Release 0.1.0 has stored three records of an open window, under the view that lacks the condition. */
 final class LegacyOpenWindowsMigrationTest {
@@ -77,7 +77,8 @@ final class LegacyOpenWindowsMigrationTest {
         WindowStore windows = startHub(sql);
         WindowId id = idOf(Plan.compile(Schema.CDN, sql));
 
-        SiteContribution fra = windows.contribution(FRA, id, windows.totalsOf(id)).orElseThrow();
+        SiteContribution fra =
+                windows.contribution(FRA, id, windows.totalsOf(id)).orElseThrow();
 
         assertThat(fra.siteTotals().total(1)).isEqualTo(3);
     }
@@ -117,8 +118,9 @@ final class LegacyOpenWindowsMigrationTest {
         var index = new ByteWriter().flag(false).flag(true);
         StatelessValueCodec.write(former.view().shape(), index);
         var entries = new ArrayList<Store.Change>();
-store.scan(StoreTable.WINDOW_INDEX.prefix(), (window, _) -> entries.add(new Store.Put(window, index.toArray())));
-store.write(entries);
+        store.scan(
+                StoreTable.WINDOW_INDEX.prefix(), (window, _) -> entries.add(new Store.Put(window, index.toArray())));
+        store.write(entries);
         byte[] key = StoreTable.QUERY_PROGRESS.key().fixed(QUERY_ID).toArray();
         store.write(List.of(new Store.Put(key, new ByteWriter().signed(0).toArray())));
     }

@@ -79,6 +79,7 @@ class ScopedTokenTest {
                             .anyMatch(line -> line.contains("\"shop\"") && line.contains("GET /v1/records")));
 
             checkShareOfExports(cluster.clients().ingestAt("s0").getFirst(), site);
+            checkShareOfLookups(east);
 
             String narrower = Tokens.generate();
             grant(cluster, "shop", narrower, Role.WRITE, Optional.of("domain = 'a.mine'"));
@@ -242,6 +243,24 @@ class ScopedTokenTest {
                 var _ = greedy.open(path)) {
             assertThat(greedy.get(path).status()).isEqualTo(429);
             assertThat(export(as(customer, site), start)).hasSameSizeAs(OWN);
+        }
+    }
+
+    private void checkShareOfLookups(NodeHttpClient hub) throws Exception {
+        String file = "text\n" + ("x".repeat(1_000) + "\n").repeat(12_000);
+        assertThat(hub.send(hub.request("/v1/lookups/large")
+                                .header("Content-Type", "text/csv")
+                                .PUT(BodyPublishers.ofString(file)))
+                        .status())
+                .isEqualTo(201);
+        NodeHttpClient greedy = as(reader, hub);
+        try (var _ = greedy.open("/v1/lookups/large");
+                var _ = greedy.open("/v1/lookups/large")) {
+            assertThat(hub.send(hub.request("/v1/lookups/small")
+                                    .header("Content-Type", "text/csv")
+                                    .PUT(BodyPublishers.ofString("a\n1\n")))
+                            .status())
+                    .isEqualTo(201);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,6 +40,37 @@ class CatalogBoundsTest {
     private static final int NAME_DIGESTS = 2;
 
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
+
+    @Test
+    void aTokenThatHasFilledTheCatalogLeavesRoomForAnother() {
+        fill(EAST, "e");
+
+        var request = new QueryRequest("other", LONG, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "other");
+
+        assertThat(hubs.<RegistrationResult>call(EAST, (hub, now) -> hub.register(request, now)))
+                .isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    void soDoesOneWhoseQuestionsHaveAllThePatternsThatTheyMay() {
+        IntFunction<String> question = number -> IntStream.range(0, 128)
+                .mapToObj(pattern -> "path LIKE '%" + number + "-" + pattern + "%'")
+                .collect(Collectors.joining(" OR ", COUNT + " WHERE ", ""));
+        List<String> owners = List.of("greedy", "greedy", "greedy", "greedy", "greedy", "other");
+
+        assertThat(IntStream.range(0, owners.size())
+                        .mapToObj(number -> hubs.hub(EAST)
+                                .lookBack(
+                                        question.apply(number),
+                                        pastSpan(),
+                                        owners.get(number),
+                                        5_000,
+                                        () -> false,
+                                        now(EAST))
+                                .isDone()))
+                .as("which are refused at once")
+                .containsExactly(false, false, false, false, true, false);
+    }
 
     @Test
     void hubsThatEachFilledTheCatalogWhileApartMergeAndHaveRoomAgainAfterDeletions() {

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbSession;
@@ -70,7 +69,9 @@ public final class FormsMisreadByLastRelease {
                 new Form("a collation", node -> is(node, "COLLATE")),
                 new Form("GROUP BY ALL with a value that reads no record", this::groupsByAllWithFixedItem),
                 new Form("grouping sets of constants or of overlapping values", this::hasSetsOfAliases),
-                new Form("DISTINCT ON a constant", node -> namesAny(node.path("distinct_on_targets"), aliasesOfConstants)),
+                new Form(
+                        "DISTINCT ON a constant",
+                        node -> namesAny(node.path("distinct_on_targets"), aliasesOfConstants)),
                 new Form("a record's column in a subquery of another table", this::readsRecordInSubquery));
     }
 
@@ -79,7 +80,9 @@ public final class FormsMisreadByLastRelease {
         if (isExpression(node) && !alias.isEmpty() && Constant.isConstant(node)) {
             aliasesOfConstants.add(alias);
         }
-        if (isExpression(node) && recordColumns.contains(alias) && !namesOf(node).contains(alias)) {
+        if (isExpression(node)
+                && recordColumns.contains(alias)
+                && !namesOf(node).contains(alias)) {
             reusedNames.add(alias);
         }
         List<JsonNode> items = elements(node.path("select_list"));
@@ -95,7 +98,9 @@ public final class FormsMisreadByLastRelease {
     }
 
     private static boolean truncatesTimeToPlaces(JsonNode node) {
-        return functionOf(node).equals("trunc") && childrenOf(node).size() > 1 && namesAny(node, Set.of("ts", "booked"));
+        return functionOf(node).equals("trunc")
+                && childrenOf(node).size() > 1
+                && namesAny(node, Set.of("ts", "booked"));
     }
 
     private static boolean needsBrackets(JsonNode join) {
@@ -117,10 +122,13 @@ public final class FormsMisreadByLastRelease {
                 && RecordQueryFinder.groupsByAll(select)
                 && select.get("select_list")
                         .valueStream()
-                        .filter(item -> !hasTotal(item) && (!Constant.isConstant(item) || contains(item, node -> is(node, "LAMBDA"))))
+                        .filter(item -> !hasTotal(item)
+                                && (!Constant.isConstant(item) || contains(item, node -> is(node, "LAMBDA"))))
                         .map(item -> rewrite(item, node -> is(node, "LAMBDA") || isQuery(node) ? integer(0) : null))
                         .anyMatch(item -> !contains(
-                                item, node -> is(node, "STAR") || (is(node, "COLUMN_REF") && !namesAny(node, aliasesOfConstants))));
+                                item,
+                                node -> is(node, "STAR")
+                                        || (is(node, "COLUMN_REF") && !namesAny(node, aliasesOfConstants))));
     }
 
     private boolean hasSetsOfAliases(JsonNode select) {
@@ -141,6 +149,9 @@ public final class FormsMisreadByLastRelease {
     }
 
     private static boolean namesAny(JsonNode tree, Set<String> names) {
-        return contains(tree, node -> is(node, "COLUMN_REF") && names.contains(lower(namesOf(node).getLast())));
+        return contains(
+                tree,
+                node -> is(node, "COLUMN_REF")
+                        && names.contains(lower(namesOf(node).getLast())));
     }
 }

@@ -2,8 +2,8 @@ package skycube.outer.hub;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import skycube.cube.SharedCapacity;
 import skycube.cube.Span;
-import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.outer.PartAnswerSource;
@@ -50,7 +50,7 @@ public final class HubPartSource implements PartAnswerSource {
             List<AnswerReply> parts = hub.await(
                     timeoutMillis,
                     (it, now) -> HubThreadCaller.all(plans.stream()
-                            .map(plan -> it.lookBack(plan.sql(), span, timeoutMillis, isAbandoned, now))
+                            .map(plan -> it.lookBack(plan.sql(), span, owner, timeoutMillis, isAbandoned, now))
                             .toList()));
             return parts.stream().map(UnansweredException::require).toList();
         } finally {

@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.outer.LookupTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,9 +44,13 @@ final class LastReleaseCutCheck {
     /** It needs no child. */
     boolean isKnownToBeSound(QueryDefinition query) {
         return !isOfLastRelease(query)
-                || Optional.empty().equals(refusals.computeIfAbsent(
+                || Optional.empty()
+                        .equals(refusals.computeIfAbsent(
                                 query.id(),
-                                _ -> SiteDialectCheck.planOf(schema.get(), query.sql()).isPresent() ? Optional.empty() : null));
+                                _ -> SiteDialectCheck.planOf(schema.get(), query.sql())
+                                                .isPresent()
+                                        ? Optional.empty()
+                                        : null));
     }
 
     /**
@@ -59,11 +62,13 @@ final class LastReleaseCutCheck {
         if (!isKnownToBeSound(query) && !refusals.containsKey(query.id())) {
             try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
                 Optional<String> refusal = FormsMisreadByLastRelease.find(session, schema.get(), query.sql())
-                        .or(() -> Optional.of("a lookup with two spellings of one value").filter(_ -> readsRespelledValue(query)))
+                        .or(() -> Optional.of("a lookup with two spellings of one value")
+                                .filter(_ -> readsRespelledValue(query)))
                         .filter(_ -> !isCutAlike(session, query))
-                        .map(form -> ("the query \"%s\" has %s, which release 0.2 may have misread when it was added. Delete it and add it again;"
-                                        + " give it a \"from\" to have its past windows made anew")
-                                .formatted(query.name(), form));
+                        .map(form ->
+                                ("the query \"%s\" has %s, which release 0.2 may have misread when it was added. Delete it and add it again;"
+                                                + " give it a \"from\" to have its past windows made anew")
+                                        .formatted(query.name(), form));
                 refusals.put(query.id(), refusal);
                 refusal.ifPresent(reason -> LOG.error("No answers are given and no alerts raised, since {}", reason));
             } catch (DuckDbException e) {
@@ -96,7 +101,8 @@ final class LastReleaseCutCheck {
     }
 
     private boolean readsRespelledValue(QueryDefinition query) {
-        return query.cut().orElseThrow().lookups().stream().anyMatch(id -> lookups.upload(id).hasColumnUniqueOnlyAsText());
+        return query.cut().orElseThrow().lookups().stream()
+                .anyMatch(id -> lookups.upload(id).hasColumnUniqueOnlyAsText());
     }
 
     private boolean isCutAlike(DuckDbSession session, QueryDefinition query) {

@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.View;
-import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
@@ -225,7 +224,8 @@ public final class StandingAnswerService {
      */
     public boolean follow(
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
-        Optional<QueryDefinition> query = it.definition(name).filter(known -> known.hasOuterSql() || !oldCuts.isKnownToBeSound(known));
+        Optional<QueryDefinition> query =
+                it.definition(name).filter(known -> known.hasOuterSql() || !oldCuts.isKnownToBeSound(known));
         return query.isEmpty()
                 ? it.follow(name, from, after, follower, now)
                 : new OuterFollower(this, hub, query.get(), after, follower, it.time(now)).follow(it, from);

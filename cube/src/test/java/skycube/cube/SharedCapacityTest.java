@@ -1,4 +1,4 @@
-package skycube.duckdb;
+package skycube.cube;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

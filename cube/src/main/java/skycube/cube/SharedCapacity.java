@@ -1,4 +1,4 @@
-package skycube.duckdb;
+package skycube.cube;
 
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,12 +31,39 @@ public final class SharedCapacity {
 
     /** Returns false if the owner has its share already. Only the first unit must fit, so that one thing of any size can be had. */
     public synchronized boolean tryTake(String owner, long amount) {
-        long own = heldByOwner.getOrDefault(owner, 0L);
-        boolean fits = own == 0 ? held < capacity : own + 1 <= 3 * (capacity - held - 1);
+        boolean fits = fits(owner, 1, capacity);
         if (fits) {
             take(owner, amount);
         }
         return fits;
+    }
+
+    /** Returns false unless all of it is within the owner's share of that limit, which stands in for the capacity if it is lower. */
+    public synchronized boolean tryTakeAll(String owner, long amount, long limit) {
+        boolean fits = fits(owner, amount, Math.min(limit, capacity));
+        if (fits) {
+            take(owner, amount);
+        }
+        return fits;
+    }
+
+    private boolean fits(String owner, long amount, long limit) {
+        long own = heldByOwner.getOrDefault(owner, 0L);
+        return isWithinShare(own == 0 ? 0 : own + amount, held + amount, limit);
+    }
+
+    /**
+     * The same rule for what is counted elsewhere, with a capacity of which one owner alone gets that much.
+     *
+     * @param own what the owner would hold
+     * @param all what all would hold together
+     */
+    public static boolean allows(long own, long all, long forOneAlone) {
+        return isWithinShare(own, all, forOneAlone + Math.ceilDiv(forOneAlone, 3));
+    }
+
+    private static boolean isWithinShare(long own, long all, long capacity) {
+        return capacity - all >= Math.ceilDiv(own, 3);
     }
 
     /** Counts what the owner gets in any case. */
