@@ -9,6 +9,4 @@ Four hours later by the clocks, the node still had 72 MB of them, and was 503.
 
 **Fix.** A node's status also says how far its retained totals have expired. A node with a full disk deletes those, and does not copy them again. A node of 0.2.0 passes over the new field.
 
-We left alone that retained totals may use the disk's reserve. They are written so that records can expire, and refusing them could keep a full site full.
-
 **Test.** `RetainedTotalsTest.aNodeThatTakesNoEntriesDeletesThoseThatHaveExpiredAtItsPeers` has the cube's part. The tester's script, on real disks, has the rest.

@@ -4,7 +4,13 @@
 
 **Cause.** A table could neither spill nor grow on the heap. The hub took that for a failing disk, both in a merge of a large final and while it applied frames.
 
-**Fix.** A merge changes only tables of its own, so it is now given up and tried again. `WorkerPoolTest` shows that.
+**Fix.** A merge changes only tables of its own, so it is given up and tried again. A turn of the hub cannot be undone, so its tables are no longer refused: they take the last third of the heap,
+which the refusal had kept free. That also holds for the workers that help with the turn. The window cache counts such tables, and lets other windows go to keep within half of the heap.
 
-**What remains.** A frame that is half applied has changed totals which readers have seen. To drop those [made answers regress](failed-spill-regresses.md), and now costs the window its open answers.
-A restart reads them from the store as they were. To do that in the running process, the hub would have to undo a commit over all views and take its frames again. That was not built.
+| option | why not |
+| --- | --- |
+| Drop a window whose frame is half applied | That [made answers regress](failed-spill-regresses.md) |
+| Wait inside the allocation until there is room | Only the waiting thread can free the hub's own tables, and [such a pause had lasted for good](spill-pauses-hubs.md) |
+
+**Tests.** `WorkerPoolTest` and `NoRoomAnywhereTest`, which had demanded that a hub stops. Two runs of the old build on real processes, with heaps of 160 and 200 MB and a nearly full disk, did not show the exit again.
+So only the simulator has shown the fix.

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,16 @@ public final class SlabPlacement {
     /** Does the work, and places the slabs that it makes on this thread. */
     public <T> T during(Supplier<T> work) {
         return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+
+    /** As {@link #during}, for work without a result. */
+    public void run(Runnable work) {
+        ScopedValue.where(CURRENT, this).run(work);
+    }
+
+    /** Has that executor's tasks place their slabs in the same way. */
+    public Executor on(Executor threads) {
+        return task -> threads.execute(() -> run(task));
     }
 
     /** Null for a slab that goes on the heap. */

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.SlabPlacement;
 import skycube.cube.Span;
 import skycube.cube.SpillFiles;
 
@@ -39,7 +40,7 @@ public final class WorkerPool {
             items.forEach(item -> results.add(work.apply(item)));
             return results;
         }
-        return new SharedJob<>(items, work, workers).run();
+        return new SharedJob<>(items, work, SlabPlacement.current().on(workers)).run();
     }
 
     public <T> void forEach(List<T> items, Consumer<T> work) {
@@ -51,7 +52,7 @@ public final class WorkerPool {
 
     /** Does the work in the background. Its result, or its failure, comes up in a later {@link #collect}. */
     public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
-        workers.execute(() -> {
+        SlabPlacement.current().on(workers).execute(() -> {
             try {
                 R result = work.get();
                 finished.add(now -> then.accept(result, now));

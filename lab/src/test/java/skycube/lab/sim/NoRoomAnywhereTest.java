@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Now;
 import skycube.cube.SlabPlacement;
 import skycube.cube.SpillFiles;
 import skycube.hub.model.Answer;
@@ -28,13 +27,12 @@ import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.world.TestHooks;
-import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.GuardedEndpoint;
 
 /**
  * Every few seconds a table finds no room to grow, at a site or at a hub, and each time in a part of the code that has not
- * failed yet. A hub stops then, and is started again. A site must go on.
+ * failed yet. Both must go on.
  */
 class NoRoomAnywhereTest {
     private static final List<QueryModel> QUESTIONS = List.of(
@@ -51,7 +49,7 @@ class NoRoomAnywhereTest {
     /** A new table's slabs, which are too small ever to be refused. */
     private static final long EMPTY_BYTES = 64;
 
-    private final TwoHubs hubs = new TwoHubs(new HubsThatStop(), 2);
+    private final TwoHubs hubs = new TwoHubs(new GuardedNodes(), 2);
     private final List<SiteReceiptHistory> histories =
             List.of(hubs.producer(0).history(), hubs.producer(1).history());
     private final FleetJudge judge = new FleetJudge(hubs.world(), histories);
@@ -60,7 +58,6 @@ class NoRoomAnywhereTest {
     private final Set<List<String>> refusals = new HashSet<>();
 
     private boolean isRefusalDue;
-    private int hubStops;
 
     @Test
     void everyAnswerIsTrueAndEveryWindowBecomesFinal() {
@@ -85,7 +82,35 @@ class NoRoomAnywhereTest {
             assertThat(checkAnswers(second)).hasSize(2 * QUESTIONS.size()).allMatch(Answer::isFinal);
         }
         assertThat(refusals).hasSizeGreaterThan(15);
-        assertThat(hubStops).isPositive().isLessThan(refusals.size());
+    }
+
+    @Test
+    void aHubGoesOnIfNoneOfItsTablesCanSpill() {
+        var noRoom = new SlabPlacement(bytes -> {
+            throw new SpillFiles.NoRoomException(bytes, new IOException("the disk is full"));
+        });
+        var cluster = new TwoHubs(new TestHooks() {
+            private boolean isHubNext;
+
+            @Override
+            public HubDependencies hub(HubDependencies parts) {
+                isHubNext = true;
+                return parts;
+            }
+
+            @Override
+            public Endpoint endpoint(Endpoint real) {
+                boolean isHub = isHubNext;
+                isHubNext = false;
+                return isHub ? Tampering.around(Endpoint.class, real, "poll", (_, poll) -> noRoom.during(poll)) : real;
+            }
+        });
+        cluster.put(EAST, "q", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+        cluster.producer(0).setFlood(200);
+
+        cluster.run(20);
+
+        assertThat(cluster.isFinal(EAST, "q", 20)).isTrue();
     }
 
     private @Nullable MemorySegment refuseIfDueAndNew(long bytes) {
@@ -123,67 +148,11 @@ class NoRoomAnywhereTest {
         return answers;
     }
 
-    /** Runs all endpoints as real nodes do. A site's failure fails the test. */
-    private final class HubsThatStop implements TestHooks {
-        private @Nullable String startingHub;
-
-        @Override
-        public HubDependencies hub(HubDependencies parts) {
-            startingHub = parts.name();
-            return parts;
-        }
-
+    /** Runs all endpoints as real nodes do. A failure that would stop a node fails the test. */
+    private static final class GuardedNodes implements TestHooks {
         @Override
         public Endpoint endpoint(Endpoint real) {
-            var guarded = new GuardedEndpoint(real, (_, _) -> {});
-            String name = startingHub;
-            startingHub = null;
-            return name == null ? guarded : new StoppingHub(guarded, name.equals("east") ? EAST : WEST);
-        }
-    }
-
-    private final class StoppingHub implements Endpoint {
-        private final Endpoint real;
-        private final int number;
-        private boolean hasStopped;
-
-        StoppingHub(Endpoint real, int number) {
-            this.real = real;
-            this.number = number;
-        }
-
-        @Override
-        public void onMessage(Connection from, byte[] message, Now now) {
-            stopIfRefused(() -> real.onMessage(from, message, now));
-        }
-
-        @Override
-        public void onClose(Connection connection, Now now) {
-            real.onClose(connection, now);
-        }
-
-        @Override
-        public void poll(Now now) {
-            stopIfRefused(() -> real.poll(now));
-        }
-
-        @Override
-        public boolean hasWork() {
-            return !hasStopped && real.hasWork();
-        }
-
-        private void stopIfRefused(Runnable turn) {
-            try {
-                if (!hasStopped) {
-                    turn.run();
-                }
-            } catch (RuntimeException e) {
-                assertThat(e).hasRootCauseMessage("the disk is full");
-                hasStopped = true;
-                hubStops++;
-                hubs.machine(number).kill();
-                hubs.world().timeline().after(300, hubs.machine(number)::start);
-            }
+            return new GuardedEndpoint(real, (_, _) -> {});
         }
     }
 }

@@ -1,23 +1,18 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.cube.SlabPlacement;
 import skycube.cube.Span;
-import skycube.cube.SpillFiles;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
-import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.judge.QueryModel;
@@ -26,18 +21,11 @@ import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
-import skycube.wire.Endpoint;
 
 /** Those of the known issues that a simulated cluster shows. Each test states what should happen, and fails. */
 @Execution(CONCURRENT)
 class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final SlabPlacement NO_ROOM = new SlabPlacement(bytes -> {
-        if (bytes > 4_096) {
-            throw new SpillFiles.NoRoomException(bytes, new IOException("the disk is full"));
-        }
-        return null;
-    });
 
     @Test
     @KnownBug(value = "each start of a hub begins a new range of ids", failsWith = "entries")
@@ -92,31 +80,6 @@ class OpenBugsTest {
         AnswerReply next = hubs.call(EAST, (hub, now) -> hub.answer("q", TwoHubs.at(25), shown.revision(), now));
 
         assertThat(next).as("the reply to after").isInstanceOf(AnswerReply.Found.class);
-    }
-
-    @Test
-    @KnownBug(value = "a table that could not grow is half changed", failsWith = "the hub's turn")
-    void aHubGoesOnIfATableFindsRoomNeitherOnItsHeapNorOnItsDisk() {
-        var hubs = new TwoHubs(new TestHooks() {
-            private boolean isHubNext;
-
-            @Override
-            public HubDependencies hub(HubDependencies parts) {
-                isHubNext = true;
-                return parts;
-            }
-
-            @Override
-            public Endpoint endpoint(Endpoint real) {
-                boolean isHub = isHubNext;
-                isHubNext = false;
-                return isHub ? Tampering.around(Endpoint.class, real, "poll", (_, poll) -> NO_ROOM.during(poll)) : real;
-            }
-        });
-        hubs.put(EAST, "q", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
-        hubs.producer(0).setFlood(200);
-
-        assertThatCode(() -> hubs.run(20)).as("the hub's turn").doesNotThrowAnyException();
     }
 
     @Test
