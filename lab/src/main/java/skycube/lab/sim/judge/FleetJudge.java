@@ -290,12 +290,20 @@ public final class FleetJudge {
             long heard = voters.stream()
                     .filter(site -> site.isInServiceAt(now)
                             && !isRestored(site.name())
+                            && isRunning(site.name())
                             && world.network().deliveredAt(site.name(), hub.name()) > now - PULSE_MILLIS)
                     .count();
             if (hub.machine().isRunning() && heard < Quorum.of(voters.size())) {
                 quorumMissingAt = now;
             }
         }
+    }
+
+    private boolean isRunning(String site) {
+        return world.sites().stream()
+                .filter(one -> one.layout().name().equals(site))
+                .flatMap(one -> one.nodes().stream())
+                .anyMatch(node -> node.machine().isRunning());
     }
 
     private static boolean isOnNoDisk(Final known) {
