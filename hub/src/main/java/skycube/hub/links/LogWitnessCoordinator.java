@@ -214,13 +214,30 @@ public final class LogWitnessCoordinator {
     private void announceStart(String site, String witness, LongConsumer onHeldThrough, Now now) {
         Consumer<VoteReply> onReply = reply -> {
             if (reply instanceof VoteReply.Witnessed(var _, boolean isOtherVersion, var held) && !isOtherVersion) {
-                SealDigest newest =
-                        held.getOrDefault(site, SealDigestHistory.EMPTY).newest();
-                onHeldThrough.accept(requireNonNull(sites.get(site)).log.chainHas(newest) ? 0 : newest.sealedBefore());
+                findLostSeal(
+                        requireNonNull(sites.get(site)),
+                        held.getOrDefault(site, SealDigestHistory.EMPTY),
+                        onHeldThrough,
+                        now);
             }
         };
         if (voters.isInReach(witness, now)) {
             sendTrails(witness, new TreeMap<>(Map.of(site, SealDigestHistory.EMPTY)), onReply, now);
+        }
+    }
+
+    /**
+     * Reports the time of that trail's newest mark, or 0 if the site's log has that mark. Only the site can say that it lacks one,
+     * since this hub may have missed or dropped it.
+     */
+    private void findLostSeal(Site site, SealDigestHistory held, LongConsumer onFound, Now now) {
+        SealDigest newest = held.newest();
+        if (held.isEmpty() || site.log.chainHas(newest)) {
+            onFound.accept(0);
+        } else if (site.log.partedAt().isPresent()) {
+            onFound.accept(newest.sealedBefore());
+        } else {
+            read(site, held, read -> onFound.accept(read.found().contains(newest) ? 0 : newest.sealedBefore()), now);
         }
     }
 

@@ -16,11 +16,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.testing.KnownBug;
 
@@ -172,6 +174,19 @@ class CopiedSiteTest {
         assertThat(save(50).orElseThrow().late()).isZero();
     }
 
+    @Test
+    @KnownBug(
+            value = "a power cut looks like a snapshot, whose finals only the absent hub may know",
+            failsWith = "the backlog")
+    void aBacklogIsSavedAfterAPowerCutWithoutWitnesses() {
+        hubs.machine(EAST).kill();
+        hubs.separate("s2", "west");
+        startOn(site.log().copy().onCopiedFolders());
+        hubs.run(20);
+
+        assertThat(saves(50)).as("the backlog").isTrue();
+    }
+
     private SimulatedLog backUpAndMakeAFinalThatOnlyTheAbsentHubHas() {
         startOn(site.log());
         hubs.run(40);
@@ -317,6 +332,34 @@ class CopiedSiteTest {
         hubs.run(10);
 
         assertThat(saves(32)).isTrue();
+    }
+
+    /** A lease keeps the seal behind the start, and a final has the witnesses record that seal. West then forgets it. */
+    @Test
+    void aSealOfThePresentHistoryAtTheWitnessesIsNoSignOfALoss() {
+        startOn(site.log());
+        hubs.runUntil(100);
+        assertThat(site.changeLease(new LeaseRequest.Renew("edge", 1, at(100), "edge", at(100))))
+                .isTrue();
+        hubs.machine(EAST).kill();
+        hubs.stopSite(1);
+        hubs.runUntil(140);
+        startOn(site.log().copy().onCopiedFolders());
+        hubs.runUntil(150);
+        site.changeLease(new LeaseRequest.Renew("edge", 2, at(113), "edge", at(150)));
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.runUntil(200);
+        hubs.call(
+                WEST,
+                (hub, now) -> hub.lookBack("SELECT sum(bytes) FROM requests", new Span(at(70), at(80)), 10_000, now));
+        site.changeLease(new LeaseRequest.Renew("edge", 3, at(123), "edge", at(200)));
+        hubs.run(10);
+
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(40);
+
+        assertThat(saves(105)).isTrue();
     }
 
     @Test
