@@ -142,7 +142,7 @@ final class SiteNode {
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
         Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
         uplink = new Uplink(uplinkParts);
-        hubsNeedFrom = () -> uplink.needs().from();
+        hubsNeedFrom = uplink::neededFrom;
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         ingest = new IngestService(
                 schema, () -> log.time().rejectingFrom(service.endOfService()), service::append, HEAP_BYTES / 4);

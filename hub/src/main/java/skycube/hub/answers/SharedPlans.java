@@ -70,6 +70,7 @@ public final class SharedPlans implements KnownViews {
     private final SiteSelection.Pool selections;
     private final DueQueue<SharedPlan> agenda = new DueQueue<>();
     private Fleet fleet;
+    private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
     private BiConsumer<LiveQueryState, View> onNewFingerprint = (_, _) -> {};
 
@@ -264,6 +265,19 @@ public final class SharedPlans implements KnownViews {
                 .filter(definition -> !queries.containsKey(definition.id()) && !unfit.containsKey(definition.id()))
                 .forEach(
                         definition -> add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt));
+        added.stream()
+                .filter(definition -> !definition.isLookBack())
+                .forEach(definition -> newQueriesFrom =
+                        Math.min(newQueriesFrom, definition.windows().first()));
+    }
+
+    /** The first window of any standing query that was added since {@link #forgetNewQueries}, or the greatest long. */
+    long newQueriesFrom() {
+        return newQueriesFrom;
+    }
+
+    void forgetNewQueries() {
+        newQueriesFrom = Long.MAX_VALUE;
     }
 
     /** Whether some window that is not final rests on those totals. */

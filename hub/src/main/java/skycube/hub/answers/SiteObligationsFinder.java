@@ -44,11 +44,13 @@ final class SiteObligationsFinder {
 
     void refresh(long time) {
         neededFrom = sharedPlans.unfinishedWindows().neededFrom(time);
+        sharedPlans.forgetNewQueries();
     }
 
-    /** As of the last {@link #refresh}. */
+    /** As of the last {@link #refresh}, but with the queries since. A site that hears of one in this turn may expire at once. */
     long neededFrom(String site) {
-        return Math.floorDiv(neededFrom.getOrDefault(site, 0L), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
+        long from = Math.min(neededFrom.getOrDefault(site, 0L), sharedPlans.newQueriesFrom());
+        return Math.floorDiv(from, NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
     }
 
     /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */

@@ -173,6 +173,63 @@ class LongAbsenceTest implements TestHooks {
         assertFinalsAreExact(end, _ -> true);
     }
 
+    /** The site first returns to a hub that has yet to hear of the query. */
+    @Test
+    void aSiteThatIsCutOffKeepsWhatItHadForAQueryWithAnEarlySince() {
+        run(11);
+        cut(List.of("s0", "east"), List.of("s1", "s2", "west"));
+        cut(List.of("s0"), List.of("east"));
+        world.timeline().runFor(20_000);
+        putCountSince(west, 9 * MINUTE + 45_000);
+        run(9);
+        world.network().mend("s0", "east");
+        world.network().mend("east", "s0");
+        run(1);
+
+        long end = now();
+        mendAll();
+        run(2);
+
+        assertFinalsAreExact(end, _ -> true);
+    }
+
+    @Test
+    void aFormerLeaderDoesNotGoByWhatTheHubsNeededInItsEarlierTerm() {
+        run(11);
+        SimulatedNode former = healthy.leader().orElseThrow();
+        depose(former);
+        putCountSince(east, 9 * MINUTE + 45_000);
+        assertThat(keeping("s0").neededFrom())
+                .as("what the hub asks for at once")
+                .isLessThanOrEqualTo(queries.getFirst().windows.first());
+        cut(List.of("s0"), List.of("east", "west"));
+        while (healthy.leader().orElseThrow() != former) {
+            depose(healthy.leader().orElseThrow());
+        }
+
+        run(5);
+
+        assertThat(horizon(healthy).recordsFrom())
+                .isLessThanOrEqualTo(queries.getFirst().windows.first());
+    }
+
+    private void depose(SimulatedNode leader) {
+        leader.setIsolated(true);
+        world.timeline().runFor(8_000);
+        leader.setIsolated(false);
+        world.timeline().runFor(4_000);
+    }
+
+    /** The roll-up cannot answer it. */
+    private void putCountSince(SimulatedHub hub, long millis) {
+        put(
+                hub,
+                "early",
+                "SELECT count(*) AS n FROM requests WHERE path <> '/none'",
+                new WindowSeries(MINUTE, 15_000, VirtualTimeScheduler.EPOCH + millis),
+                hits -> List.of(List.of((long) hits.size())));
+    }
+
     private void assertRecordsExpire(SimulatedSite site) {
         assertThat(horizon(site).recordsFrom()).isGreaterThan(now() - RETENTION.recordsMillis() - 2 * MINUTE);
     }

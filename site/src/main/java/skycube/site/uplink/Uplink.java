@@ -262,6 +262,14 @@ public final class Uplink implements Endpoint {
         return needs;
     }
 
+    /**
+     * Nothing from this time on may expire. It is 0 while the site may lack a query, whose {@code since} can ask for all that is
+     * still kept. Any thread may ask.
+     */
+    public long neededFrom() {
+        return knowsAllQueries ? needs.from() : 0;
+    }
+
     /** Whether this node leads, and its catalog has every query that either hub has acknowledged. Any thread may ask. */
     public boolean knowsAllQueries() {
         return knowsAllQueries;

@@ -135,7 +135,7 @@ public final class FileBackedSite implements CatalogAndVoteLog {
     public void seal() {
         long before = sealable();
         if (before > node.state().sealedBefore()) {
-            long neededFrom = Math.min(uplink.needs().from(), before);
+            long neededFrom = Math.min(uplink.neededFrom(), before);
             var held =
                     new RollUpProgress(node.cube().rolledUpBefore(), node.cube().retainedBefore());
             node.state().apply(new Command.Seal(before, Math.min(held.keepFrom(neededFrom), before), neededFrom));

@@ -228,7 +228,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     }
 
     long neededFrom() {
-        return requireNonNull(uplink).needs().from();
+        return requireNonNull(uplink).neededFrom();
     }
 
     byte[] readRollUp(RollUpCopySource.Family family, Span span, long offset) throws IOException {
