@@ -13,7 +13,7 @@ One late cut passed that, so `TotalsSinceCut` dropped the increments of every vi
 
 **Tests.** `MemoryTest.incrementsBeyondTheirShareOfTheHeapStillReachTheNextCut` and `aSmallViewKeepsItsIncrementsWhenALargeOneLosesThem`.
 
-## What remains
+## That was not enough
 
 Three runs of each version in turn, each with a new seed, on ten cores of its own. Another site wrote 10 GB to the same disk meanwhile.
 
@@ -22,5 +22,6 @@ Three runs of each version in turn, each with a new seed, on ten cores of its ow
 | the stalest answer, in seconds | 13.5; 25.1; 29.3 | 11.4; 17.6 |
 | the site's CPU seconds for a million records | 15.6; 16.5; 17.2 | 14.9; 16.6 |
 
-So the 15 s are still missed now and then (seed 2068262452), at the end of the first window that is flooded throughout.
+So the 15 s were still missed now and then (seed 2068262452), at the end of the first window that is flooded throughout.
 The third run of 9b58b6e7 (seed 1495182655) never began: a minute after its queries were added, [one hub did not yet answer for the first](first-queries-hang-hub.md).
+The second cause was that [merging had no limit on its time](merging-holds-up-reports.md).

@@ -86,6 +86,11 @@ public interface Cube {
     /** One {@link RangeSplit#of} for each range, in their order. The span must be sealed by the latest cut. */
     CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges);
 
+    /** Runs slow work on a sealed window where large ones are loaded, so that the caller need not wait. */
+    default CompletableFuture<PartialTotals> runAsLoad(Supplier<PartialTotals> work) {
+        return CompletableFuture.completedFuture(work.get());
+    }
+
     /** As of the latest cut, the starts of the slices that are not sealed and hold records, ascending. */
     long[] openSlices();
 

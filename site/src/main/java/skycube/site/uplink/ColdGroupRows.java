@@ -4,7 +4,7 @@ import java.util.BitSet;
 import skycube.cube.Fold;
 import skycube.cube.ViewShape;
 
-/** The rows of one increment that are among a window's {@link ColdGroups}. */
+/** The rows of one increment that are among a window's {@link ColdGroups}, or among its {@link DeferredGroups}. */
 final class ColdGroupRows {
     private final ViewShape shape;
     private final IndexedPartial table;

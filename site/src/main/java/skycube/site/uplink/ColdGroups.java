@@ -13,7 +13,6 @@ import skycube.cube.GroupKey;
 import skycube.cube.HashOrderedKeys;
 import skycube.cube.KeyIndex;
 import skycube.cube.NumberedKeySet;
-import skycube.cube.PartialTotals;
 import skycube.cube.ViewShape;
 
 /**
@@ -31,13 +30,14 @@ final class ColdGroups {
     private static final int LEAST_LOT_GROUPS = 500;
 
     /** A refresh brings an increment for each of two slices, and other windows have yet to read those. */
-    private static final int LOTS_ON_HEAP = 2;
+    static final int LOTS_ON_HEAP = 2;
 
     private final ViewShape shape;
     private final ObjIntConsumer<IndexedPartial> releaser;
     private final KeyIndex index = new KeyIndex();
     private final List<ColdGroupRows> lots = new ArrayList<>();
-    private final CoarseTotals coarse;
+    private final Coarsener coarsener;
+    private CoarseTotals coarse;
     private int coarsenedLots;
     private int spilledLots;
     private int size;
@@ -47,6 +47,7 @@ final class ColdGroups {
     ColdGroups(ViewShape shape, Coarsener coarsener, ObjIntConsumer<IndexedPartial> releaser) {
         this.shape = shape;
         this.releaser = releaser;
+        this.coarsener = coarsener;
         coarse = new CoarseTotals(shape, coarsener);
     }
 
@@ -59,9 +60,9 @@ final class ColdGroups {
         return index.memoryBytes() + lotBytes + coarse.memoryBytes();
     }
 
-    /** The increments that it keeps alive. */
-    Stream<PartialTotals> increments() {
-        return lots.stream().map(coldRows -> coldRows.table().partial());
+    /** For reading. */
+    Stream<ColdGroupRows> lots() {
+        return lots.stream();
     }
 
     /**
@@ -122,6 +123,12 @@ final class ColdGroups {
             coldRows.rows().stream().forEach(row -> coarse.add(coldRows.table().groups(), row));
         }
         return coarse;
+    }
+
+    /** Until the next {@link #coarse}, it then needs no {@link Coarsener}, which only one thread may use. */
+    void forgetCoarse() {
+        coarse = new CoarseTotals(shape, coarsener);
+        coarsenedLots = 0;
     }
 
     /** Moves all but the newest lots off the heap. Returns false if the spill has too little room. */

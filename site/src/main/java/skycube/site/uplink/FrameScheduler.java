@@ -35,7 +35,8 @@ import skycube.wire.OrderMessage.TooCostly;
  * awaits} replies, top-ups are small and long tails wait. {@link ViewReporter} explains refreshes and top-ups.
  *
  * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
- * its time, the rest of them look only at the groups that have grown.
+ * its time, the rest of them look only at the groups that have grown. Later still, they leave small groups {@linkplain DeferredGroups
+ * unmerged}, until there is nothing to send.
  */
 final class FrameScheduler {
     /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
@@ -259,6 +260,7 @@ final class FrameScheduler {
         }
         // A series that is loading will be reported at this cut, and only a frame tells the hubs how old that is.
         if (draft.isEmpty() && !hasRefreshed && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
+            mergeDeferred();
             return Optional.empty();
         }
         builtAt = now.elapsed();
@@ -318,7 +320,7 @@ final class FrameScheduler {
         channels.onCut(cut);
         if (isStartingOver) {
             isStartingOver = false;
-            channels.changeAll(channel -> channel.startOver(cut, now));
+            channels.changeAll(channel -> channel.startOver(cut, timer::hasMergeTime, now));
         }
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
@@ -390,6 +392,15 @@ final class FrameScheduler {
             }
             backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
         }
+    }
+
+    /** Begins with the window that is nearest to done. */
+    private void mergeDeferred() {
+        channels.active().stream()
+                .flatMap(channel -> channel.windows().outboxes().all().stream())
+                .filter(outbox -> outbox.deferredGroups() > 0)
+                .sorted(Comparator.comparingInt(WindowOutbox::deferredGroups))
+                .forEach(outbox -> outbox.mergeDeferred(timer::hasFrameTime));
     }
 
     private long withinCredit(long bytes) {

@@ -16,7 +16,7 @@ import skycube.wire.CountAboveBucket;
 /**
  * Indexes a {@link PartialTotals}, so that its groups can be merged or moved one by one, each with its histograms'
  * buckets. A flood has millions of buckets, so a pass over all of them for each report would hold up the other views.
- * The index is made when it is first needed.
+ * The index is made when it is first needed. Several threads may read one whose totals no longer change.
  */
 final class IndexedPartial {
     /** Each percentile rule has one threshold, but that of a ranking moves. Beyond so many, all counts are made anew. */
@@ -64,7 +64,7 @@ final class IndexedPartial {
         return partial.groups();
     }
 
-    long memoryBytes() {
+    synchronized long memoryBytes() {
         return partial.memoryBytes()
                 + lists.stream()
                         .mapToLong(one -> one.firstByGroup.memoryBytes() + one.nextByBucket.memoryBytes())
@@ -112,7 +112,7 @@ final class IndexedPartial {
     }
 
     /** It reads a group's buckets only the first time. */
-    long count(int group, CountAboveBucket values) {
+    synchronized long count(int group, CountAboveBucket values) {
         if (knownCounts.size() == MOST_THRESHOLDS && !knownCounts.containsKey(values)) {
             knownCounts.clear();
         }
@@ -147,7 +147,7 @@ final class IndexedPartial {
         return count[0];
     }
 
-    private BucketLists listsOf(int distribution) {
+    private synchronized BucketLists listsOf(int distribution) {
         BucketLists known = lists.get(distribution);
         KeyedTotals histogram = partial.histograms().get(distribution);
         while (known.nextByBucket.size() < histogram.size()) {

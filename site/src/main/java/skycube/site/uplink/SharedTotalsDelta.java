@@ -22,8 +22,12 @@ final class SharedTotalsDelta {
     private @Nullable BitSet smallRows;
 
     SharedTotalsDelta(PartialTotals partial, ViewShape shape) {
+        this(new IndexedPartial(partial, shape), shape);
+    }
+
+    SharedTotalsDelta(IndexedPartial table, ViewShape shape) {
         this.shape = shape;
-        table = new IndexedPartial(partial, shape);
+        this.table = table;
     }
 
     IndexedPartial table() {

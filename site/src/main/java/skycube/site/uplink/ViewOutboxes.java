@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Coarsener;
@@ -144,6 +145,25 @@ final class ViewOutboxes {
                 () -> new WindowOutbox(window, shape, policy, coarsener),
                 roomBytes,
                 overflow -> loader.apply(window, overflow));
+    }
+
+    /**
+     * Has the cube's threads merge the deferred groups of the windows whose seal has been reported. An uplink that stays busy
+     * would never get to those, and their finals need tight caps. Such a window counts as loading meanwhile.
+     */
+    void mergeSealedIn(Cube cube) {
+        for (WindowOutbox outbox : all()) {
+            Span window = outbox.window();
+            if (outbox.deferredGroups() > 0 && outbox.isSealed() && !outbox.isChanged()) {
+                var borrower = new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
+                outbox.lendGroupsTo(borrower);
+                Supplier<PartialTotals> work = () -> {
+                    borrower.mergeDeferred(() -> true);
+                    return PartialTotals.empty(shape);
+                };
+                loads.put(window, new WindowLoad(() -> borrower, WindowLoad.ANY_SIZE, _ -> cube.runAsLoad(work)));
+            }
+        }
     }
 
     WindowOutbox of(Span window) {

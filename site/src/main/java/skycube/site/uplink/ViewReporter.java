@@ -230,7 +230,7 @@ final class ViewReporter {
         }
         windows.follower().unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
-        List<Block> blocks = handOutIncrements(maxCells);
+        List<Block> blocks = handOutIncrements(maxCells, timer::hasMergeTime);
         position = cut.position();
         windows.follower().follow(cut.sealedBefore(), now);
         windows.follower().seal(cut.sealedBefore());
@@ -244,12 +244,12 @@ final class ViewReporter {
     }
 
     /** Moves the view to that cut without a report, and readies its open windows to be reported from nothing. */
-    void startOver(Cube.Cut cut, Now now) {
+    void startOver(Cube.Cut cut, BooleanSupplier hasTime, Now now) {
         WindowSeriesTracker follower = windows.follower();
         boolean goesOn = isInCut() && !view.listsRecords();
         follower.unfollowIfSealHasLeapt(cut.sealedBefore());
         if (goesOn) {
-            var _ = handOutIncrements(0);
+            var _ = handOutIncrements(0, hasTime);
             follower.seal(cut.sealedBefore());
         }
         windows.startOver();
@@ -330,7 +330,7 @@ final class ViewReporter {
     }
 
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
-    private List<Block> handOutIncrements(int maxCells) {
+    private List<Block> handOutIncrements(int maxCells, BooleanSupplier hasTime) {
         List<PartialTotals> all = pendingIncrements().toList();
         boolean fits = all.stream().mapToLong(SizeEstimator::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
         int groups = all.stream()
@@ -351,7 +351,7 @@ final class ViewReporter {
                 if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {
-                    shared.forEach(outbox::add);
+                    shared.forEach(increment -> outbox.add(increment, hasTime));
                 }
             }
             if (!passing.isEmpty()) {

@@ -115,7 +115,7 @@ final class WindowAskHandler {
     /** Whether a poll would find nothing to do, and no outbox has anything to send. */
     boolean isIdle() {
         for (WindowOutbox outbox : outboxes.all()) {
-            if (outbox.backlog() > 0) {
+            if (outbox.backlog() > 0 || outbox.deferredGroups() > 0) {
                 return false;
             }
         }
@@ -158,6 +158,7 @@ final class WindowAskHandler {
      * @return whether a series became ready
      */
     boolean poll(Room room, Consumer<Span> onGone, Now now) {
+        outboxes.mergeSealedIn(cube);
         for (Span window : outboxes.loading()) {
             finishLoad(window, onGone, now);
         }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Coarsener;
@@ -46,6 +47,9 @@ final class WindowOutbox {
 
     /** The most that a brief report takes, beside those that were asked for by name. */
     private static final int BRIEF_GROUPS = 5_000;
+
+    /** A window that holds less merges quickly, so it never has {@link DeferredGroups}. */
+    private static final long LEAST_DEFERRING_BYTES = 8 << 20;
 
     private final Span window;
     private final ViewShape shape;
@@ -123,14 +127,14 @@ final class WindowOutbox {
         return withholding.memoryBytes() + histograms.memoryBytes();
     }
 
-    /** What those outboxes take together. An increment in which several have {@link ColdGroups} counts once. */
+    /** What those outboxes take together. An increment in which several have a lot counts once. */
     static long memoryBytesOf(List<WindowOutbox> outboxes) {
         Set<PartialTotals> counted = Collections.newSetFromMap(new IdentityHashMap<>(0));
         long bytes = 0;
         for (WindowOutbox outbox : outboxes) {
             bytes += outbox.memoryBytes();
             for (PartialTotals increment :
-                    outbox.withholding.cold().increments().toList()) {
+                    outbox.withholding.lots().map(lot -> lot.table().partial()).toList()) {
                 bytes -= counted.add(increment) ? 0 : increment.memoryBytes();
             }
         }
@@ -139,6 +143,16 @@ final class WindowOutbox {
 
     boolean isSummarized() {
         return withholding.isSummarized();
+    }
+
+    int deferredGroups() {
+        return withholding.deferred().size();
+    }
+
+    /** Merges deferred groups until the time is up. After the last of them, a top-up brings the hub tight caps. */
+    void mergeDeferred(BooleanSupplier hasTime) {
+        withholding.mergeDeferred(isCrowded(), hasTime);
+        asked |= deferredGroups() == 0;
     }
 
     /** From now on it reports only its coverage and caps. Its groups must be loaded again once it is sealed. */
@@ -195,9 +209,18 @@ final class WindowOutbox {
     }
 
     void add(SharedTotalsDelta increment) {
+        add(increment, () -> true);
+    }
+
+    /** @param hasTime once it is false, a large window defers the increment's remaining small groups */
+    void add(SharedTotalsDelta increment, BooleanSupplier hasTime) {
         count(increment.totals());
-        withholding.add(increment, thresholds.isLimited() || withholding.groups() > MANY_GROUPS);
+        withholding.add(increment, isCrowded(), () -> hasTime.getAsBoolean() || memoryBytes() < LEAST_DEFERRING_BYTES);
         changed = true;
+    }
+
+    private boolean isCrowded() {
+        return thresholds.isLimited() || withholding.groups() - deferredGroups() > MANY_GROUPS;
     }
 
     /** @param isOwned whether it may write to them */
@@ -212,13 +235,26 @@ final class WindowOutbox {
         }
     }
 
-    /** Takes over the groups that another outbox has loaded, without copying what may be millions. Neither has sent any. */
+    /** Moves all its groups to a blank outbox, for another thread to work on. It must not be reported before it has {@linkplain #adopt adopted} them again. */
+    void lendGroupsTo(WindowOutbox blank) {
+        WithheldTotals none = blank.withholding;
+        withholding.cold().forgetCoarse();
+        blank.withholding = withholding;
+        blank.thresholds.adoptFlood(flood());
+        blank.count(totals);
+        withholding = none;
+        System.arraycopy(shape.identities(), 0, totals, 0, totals.length);
+        leftOver = null;
+        asked = true;
+    }
+
+    /** Takes over the groups that another outbox has loaded or borrowed, without copying what may be millions. It has sent none of its present ones. */
     void adopt(WindowOutbox loaded) {
         loaded.withholding.addAll(withholding);
         withholding = loaded.withholding;
         thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);
-        changed = true;
+        changed |= firstFrame < 0;
     }
 
     /**
@@ -235,7 +271,7 @@ final class WindowOutbox {
         splits.clear();
         filters = new BloomFilterAskHandler();
         histograms = new BandedHistograms(shape, policy);
-        return !(isSealed() && isSummarized()) && withholding.takeBackSent(totals[0]);
+        return !(isSealed() && withholding.hasSummedCaps()) && withholding.takeBackSent(totals[0]);
     }
 
     /** Notes what the log knows of the window besides its totals. */
@@ -376,7 +412,7 @@ final class WindowOutbox {
     }
 
     private boolean hasLargeTable() {
-        return withholding.groups() - withholding.cold().size() > MANY_GROUPS;
+        return withholding.mergedGroups() > MANY_GROUPS;
     }
 
     private int groupsWithin(double cells) {

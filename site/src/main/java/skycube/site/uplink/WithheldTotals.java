@@ -8,7 +8,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Coarsener;
@@ -24,12 +26,14 @@ import skycube.wire.SendThreshold;
 
 /**
  * The totals of one window that the hub has not been sent. Each group is either in its table or among its {@link ColdGroups}.
- * Taking a group out leaves it in the table, with no records.
+ * It may have further parts among the {@link DeferredGroups}. Taking a group out leaves it in the table, with no records.
  */
 final class WithheldTotals {
 
     /** Even a window that will be flooded sends its first few groups whole. */
     private static final int FEW_SENT_CELLS = 1_000;
+
+    private static final int ROWS_PER_TIME_CHECK = 1_024;
 
     private final ViewShape shape;
     private final Coarsener coarsener;
@@ -40,6 +44,7 @@ final class WithheldTotals {
 
     private WithheldToSizeRatios sizes;
     private ColdGroups cold;
+    private DeferredGroups deferred;
     private boolean isSpillShort;
     private @Nullable WithheldBounds withheldBounds;
     /** The rows that have been added to since the last {@link #bounds}. */
@@ -57,6 +62,7 @@ final class WithheldTotals {
         this.sent = PartialTotals.empty(shape);
         this.sizes = new WithheldToSizeRatios(shape, unsent);
         this.cold = new ColdGroups(shape, coarsener, this::merge);
+        this.deferred = new DeferredGroups(shape);
     }
 
     /** Its table, for reading. A row that counts no records withholds nothing. */
@@ -73,6 +79,15 @@ final class WithheldTotals {
         return cold;
     }
 
+    DeferredGroups deferred() {
+        return deferred;
+    }
+
+    /** The lots of its cold and deferred groups, for reading. */
+    Stream<ColdGroupRows> lots() {
+        return Stream.concat(cold.lots(), deferred.lots());
+    }
+
     WithheldToSizeRatios sizes() {
         return sizes;
     }
@@ -80,7 +95,7 @@ final class WithheldTotals {
     /** Adds to its bounds a cap for each of those thresholds that is relative. */
     @Nullable
     Withheld withRelativeCaps(@Nullable Withheld bounds, List<SendThreshold> thresholds) {
-        if (bounds == null || isSummarized() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
+        if (bounds == null || hasSummedCaps() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
             return bounds;
         }
 
@@ -95,13 +110,13 @@ final class WithheldTotals {
         return bounds.with(caps);
     }
 
-    /** Shows the key of each group that withholds something. The reader must not keep it. */
+    /** Shows the key of each group that withholds something, at least once. The reader must not keep it. */
     void forEachKey(Consumer<GroupKeyBuilder> reader) {
         var key = new GroupKeyBuilder();
         cells().allRows().stream()
                 .filter(row -> cells().get(row, 0) > 0)
                 .forEach(row -> reader.accept(key.clear().encoded(cells().keys(), row)));
-        cold.lotsAbove(0, 0)
+        lots()
                 .forEach(coldRows -> coldRows.rows().stream()
                         .forEach(row -> reader.accept(
                                 key.clear().encoded(coldRows.table().groups().keys(), row))));
@@ -112,9 +127,14 @@ final class WithheldTotals {
         return grown;
     }
 
-    /** How many of the groups that it keeps withhold something.  */
+    /** How many of the groups that it keeps withhold something. A deferred one may count several times. */
     int groups() {
-        return groups + cold.size();
+        return groups + cold.size() + deferred.size();
+    }
+
+    /** How many of them are in its table. */
+    int mergedGroups() {
+        return groups;
     }
 
     /** How many cells a group brings along, with its histograms and a long name. */
@@ -132,11 +152,16 @@ final class WithheldTotals {
     long memoryBytes() {
         return isSummarized()
                 ? 0
-                : unsent.memoryBytes() + sent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes();
+                : unsent.memoryBytes() + sent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes() + deferred.memoryBytes();
     }
 
     boolean isSummarized() {
         return summary != null;
+    }
+
+    /** Whether its caps are sums over several tables, which sending the largest groups cannot bring down to a threshold. */
+    boolean hasSummedCaps() {
+        return isSummarized() || deferred.size() > 0;
     }
 
     /** It must be summarized. */
@@ -148,7 +173,7 @@ final class WithheldTotals {
     void summarize() {
         if (summary == null) {
             summary = new WithheldSummary(shape);
-            addToSummary(survey(false).bounds(false, false));
+            addToSummary(tightBounds());
             summary.noteSent(sent.groups());
             sent = PartialTotals.empty(shape);
             clear();
@@ -157,31 +182,38 @@ final class WithheldTotals {
 
     /** @param isCrowded whether the window has so many groups that the small new ones should stay cold */
     void add(SharedTotalsDelta more, boolean isCrowded) {
+        add(more, isCrowded, () -> true);
+    }
+
+    /** The same, but once the time is up, the remaining small groups are deferred. */
+    void add(SharedTotalsDelta more, boolean isCrowded, BooleanSupplier hasTime) {
+        if (deferred.isFull()) {
+            summarize();
+        }
         if (summary != null) {
             summary.add(more.groups());
             return;
         }
-        if (!cold.spillOldLots()) {
+        if (!cold.spillOldLots() || !deferred.spillOldLots()) {
             isSpillShort = true;
             releaseAll();
         }
-        BitSet unmerged = more.groups().allRows();
-        if ((isCrowded && !isSpillShort) || cold.size() > 0) {
-            mergeKnown(more, unmerged);
-            unmerged.andNot(cold.add(more, (BitSet) unmerged.clone()));
-            if (withheldBounds != null) {
-                withheldBounds.onColdGroupsAdded();
-            }
-        }
-        for (int row = unmerged.nextSetBit(0); row >= 0; row = unmerged.nextSetBit(row + 1)) {
-            merge(more.table(), row);
+        addRows(more, more.groups().allRows(), isCrowded, isSpillShort ? () -> true : hasTime);
+    }
+
+    /** Merges deferred groups until the time is up. */
+    void mergeDeferred(boolean isCrowded, BooleanSupplier hasTime) {
+        while (deferred.size() > 0 && hasTime.getAsBoolean()) {
+            ColdGroupRows lot = deferred.takeLot();
+            addRows(new SharedTotalsDelta(lot.table(), shape), lot.rows(), isCrowded, hasTime);
         }
     }
 
-    /** Moves all cold groups into the table. */
+    /** Moves all cold and deferred groups into the table. */
     void releaseAll() {
         cold.releaseAbove(0, 0, coldRows -> coldRows.rows().stream());
         cold = new ColdGroups(shape, coarsener, this::merge);
+        mergeDeferred(false, () -> true);
         withheldBounds = null;
     }
 
@@ -210,6 +242,10 @@ final class WithheldTotals {
     PartialTotals take(int[] rows, Collection<GroupKey> named) {
         if (cold.size() > 0) {
             cold.release(named);
+        }
+        if (deferred.size() > 0) {
+            Arrays.stream(rows).forEach(row -> deferred.release(cells().keys().get(row), this::merge));
+            named.forEach(name -> deferred.release(name.bytes(), this::merge));
         }
         PartialTotals taken = PartialTotals.empty(shape);
         Arrays.stream(rows).forEach(row -> move(row, taken));
@@ -243,7 +279,7 @@ final class WithheldTotals {
         add(new SharedTotalsDelta(sent, shape), false);
         sent = PartialTotals.empty(shape);
         sizes = new WithheldToSizeRatios(shape, unsent);
-        return groups() > 0 && survey(false).bounds(false, false).totals()[0] == records;
+        return groups() > 0 && tightBounds().totals()[0] == records;
     }
 
     /**
@@ -253,7 +289,8 @@ final class WithheldTotals {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
-        return groups() == 0 ? quickBounds() : survey(mayBeLoose).bounds(pressed, pressed || namesVictims);
+        boolean withCoarse = (pressed || namesVictims) && deferred.size() == 0;
+        return groups() == 0 ? quickBounds() : deferred.addTo(survey(mayBeLoose).bounds(pressed, withCoarse));
     }
 
     /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
@@ -262,7 +299,7 @@ final class WithheldTotals {
         if (groups() == 0) {
             return summary == null ? null : summary.bounds();
         }
-        return survey(true).bounds(true, false);
+        return deferred.addTo(survey(true).bounds(true, false));
     }
 
     /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
@@ -276,15 +313,58 @@ final class WithheldTotals {
         return withheldBounds;
     }
 
-    /** Merges the groups that the table has already, and takes their rows out of that set. */
-    private void mergeKnown(SharedTotalsDelta more, BitSet unmerged) {
-        int[] rows = more.hashedKeys().rowsIn(cells().keys());
-        for (int from = 0; from < rows.length; from++) {
-            if (rows[from] != NumberedKeySet.ABSENT) {
-                mergeInto(rows[from], more.table(), from);
-                unmerged.clear(from);
+    private Withheld tightBounds() {
+        return deferred.addTo(survey(false).bounds(false, false));
+    }
+
+    /** Puts each of those rows into the table, among the cold groups, or among the deferred ones. It keeps the set. */
+    private void addRows(SharedTotalsDelta more, BitSet rows, boolean isCrowded, BooleanSupplier hasTime) {
+        if (!hasTime.getAsBoolean()) {
+            BitSet heavy = takeHeavy(more, rows);
+            cold.release(heavy.stream()
+                    .mapToObj(row -> new GroupKey(more.groups().keys().get(row)))
+                    .toList());
+            heavy.stream().forEach(row -> merge(more.table(), row));
+        } else if ((isCrowded && !isSpillShort) || cold.size() > 0) {
+            int[] known = more.hashedKeys().rowsIn(cells().keys());
+            var unknown = new BitSet();
+            rows.stream().filter(row -> known[row] == NumberedKeySet.ABSENT).forEach(unknown::set);
+            rows.andNot(cold.add(more, unknown));
+            if (withheldBounds != null) {
+                withheldBounds.onColdGroupsAdded();
             }
+            mergeInTime(more, rows, row -> known[row], hasTime);
+        } else {
+            mergeInTime(more, rows, _ -> NumberedKeySet.ABSENT, hasTime);
         }
+        deferred.add(more.table(), rows);
+    }
+
+    /**
+     * Merges those rows, none of whose groups may be cold. It leaves in the set the small ones for which there was no time.
+     *
+     * @param knownRow gives the table's row for a row of the increment, if that has been looked up and found
+     */
+    private void mergeInTime(SharedTotalsDelta more, BitSet rows, IntUnaryOperator knownRow, BooleanSupplier hasTime) {
+        int merged = 0;
+        for (int from = rows.nextSetBit(0); from >= 0; from = rows.nextSetBit(from + 1)) {
+            if (++merged % ROWS_PER_TIME_CHECK == 0 && !hasTime.getAsBoolean()) {
+                rows.clear(0, from);
+                takeHeavy(more, rows).stream().forEach(row -> merge(more.table(), row));
+                return;
+            }
+            int row = knownRow.applyAsInt(from);
+            mergeInto(row == NumberedKeySet.ABSENT ? cells().row(more.groups().keys(), from) : row, more.table(), from);
+        }
+        rows.clear();
+    }
+
+    /** Takes the rows that are not small out of that set. */
+    private static BitSet takeHeavy(SharedTotalsDelta more, BitSet rows) {
+        var heavy = (BitSet) rows.clone();
+        heavy.andNot(more.smallRows());
+        rows.andNot(heavy);
+        return heavy;
     }
 
     private void merge(IndexedPartial more, int from) {
@@ -326,6 +406,7 @@ final class WithheldTotals {
         unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
         sizes = new WithheldToSizeRatios(shape, unsent);
         cold = new ColdGroups(shape, coarsener, this::merge);
+        deferred = new DeferredGroups(shape);
         withheldBounds = null;
         grown.clear();
         groups = 0;

@@ -1,6 +1,7 @@
 package skycube.site.uplink;
 
 import java.util.function.LongSupplier;
+import skycube.wire.FreshnessBudget;
 
 /**
  * Measures the uplink's own work, so that it can do less when a flood, or a lack of cores, makes that slow. A
@@ -12,6 +13,12 @@ final class WorkTimer {
 
     /** Of the promised 15 s, a pressed view's refresh interval takes 6.25, and the link and the hubs need some too. */
     private static final long ROUND_MILLIS = 1_500;
+
+    /**
+     * A round merges small groups only for this long. With a second for the reports that remain, it then fits between the
+     * {@link FreshnessBudget}'s gaps before a report and before an evaluation.
+     */
+    private static final long MERGE_MILLIS = 3_000;
 
     /** A smaller report takes its time mostly for other things than its cells. */
     private static final int LEAST_CELLS = 5_000;
@@ -63,6 +70,10 @@ final class WorkTimer {
 
     boolean hasRoundTime() {
         return roundMillis + frameMillis() < ROUND_MILLIS;
+    }
+
+    boolean hasMergeTime() {
+        return roundMillis + frameMillis() < MERGE_MILLIS;
     }
 
     /** New names take several times as long as known ones, so a slow report is believed at once, and forgotten slowly. */

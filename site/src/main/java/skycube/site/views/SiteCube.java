@@ -361,6 +361,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     }
 
     @Override
+    public CompletableFuture<PartialTotals> runAsLoad(Supplier<PartialTotals> work) {
+        return announced(loads.runAsLoad(work));
+    }
+
+    @Override
     public long[] openSlices() {
         return latestCut.slices().tailMap(latestCut.sealedBefore()).keySet().stream()
                 .mapToLong(Long::longValue)

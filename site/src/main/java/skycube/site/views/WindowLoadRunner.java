@@ -127,6 +127,12 @@ final class WindowLoadRunner {
         return result;
     }
 
+    CompletableFuture<PartialTotals> runAsLoad(Supplier<PartialTotals> work) {
+        var result = new CompletableFuture<PartialTotals>();
+        step(sealed.largeReads, result, () -> result.complete(work.get()));
+        return result;
+    }
+
     /** Runs a step towards a result, unless that is no longer wanted, and fails it if the step does. */
     static void step(BoundedTaskExecutor lane, CompletableFuture<?> result, Runnable step) {
         lane.execute(() -> {

@@ -107,7 +107,7 @@ final class ViewReporterTest {
         var cut = new Cube.Cut(1, 0, Map.of(VIEW.id(), new TreeMap<>()));
         channel.onCut(cut);
 
-        channel.startOver(cut, NOW);
+        channel.startOver(cut, () -> true, NOW);
         channel.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, NOW);
         channel.topUp(List.of(), 50_000, new FrameDraft(encoder, timer, 0, 50_000, 50_000), NOW);
 

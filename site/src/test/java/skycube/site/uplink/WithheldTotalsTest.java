@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,37 @@ final class WithheldTotalsTest {
         }
         withholding.summarize();
         assertBoundsHold(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void alsoIfTheTimeToMergeThemRunsOutAtAnyMoment(int seed) {
+        var random = new SplittableRandom(seed);
+        int mostDeferred = 0;
+        for (int step = 0; step < 80; step++) {
+            int[] checksLeft = {random.nextInt(5)};
+            BooleanSupplier hasTime = () -> checksLeft[0]-- > 0;
+            switch (random.nextInt(4)) {
+                case 0 -> takeSome(random);
+                case 1 -> withholding.mergeDeferred(random.nextBoolean(), hasTime);
+                default -> {
+                    PartialTotals more = increment(random);
+                    withholding.add(new SharedTotalsDelta(more, SHAPE), random.nextBoolean(), hasTime);
+                    oracle.addAll(more.groups());
+                }
+            }
+            mostDeferred = Math.max(mostDeferred, withholding.deferred().size());
+            assertBoundsHold(random.nextBoolean());
+        }
+        assertThat(mostDeferred).isPositive();
+
+        withholding.mergeDeferred(true, () -> true);
+        takeAbove(random);
+        withholding.releaseAll();
+        take(withholding.cells().allRows().stream().toArray(), List.of());
+
+        assertThat(withholding.groups()).isZero();
+        assertBoundsHold(false);
     }
 
     @Test
