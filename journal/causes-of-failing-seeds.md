@@ -40,7 +40,7 @@ These are [known issues](../docs/known-issues.md). The checker excuses none, but
   A final's revision holds no digest by which they could tell, and an open answer may not follow a final in any case.
 - **A change of the catalog whose two copies are destroyed** (3000039, 3000394, 4000842, 4000861). A hub that reaches one site must take queries. If it then loses its disk and the site is written off, no node that remains has heard of the change.
 - **A cut way up just before a slow query's report** (7100029, without `--operators`). A view may wait 7.5 s for its report, a hub hangs up on a silent sender after 7.5 s, and a tunnel then needs a handshake: 15.07 s in that run.
-  Hanging up after 6 s would fit, but leaves a site's pulse only 2 s of slack on a lossy link. Pulses every 2.5 s would restore that at a cost in bytes. Neither was measured.
+  Hanging up after 6 s would fit, but leaves a site's pulse only 2 s of slack on a lossy link. Pulses every 2.5 s would restore that at a cost in bytes. Neither was measured. [It has since been mended](slow-refresh-cut-way-up.md).
 - **A loss of a disk that is dated too late** (4001531, 4001636). An override assumes that all before that date was claimed. In one run two wrong clocks put it 300 s ahead. In the other, a hub that had been emptied and then restarted
   learnt of a version that it had not expected, and took its disk for old as of then. Moving the date back could let a second final be made, which is worse than a 410.
 - **An emptied hub whose file lacks the only site in reach** (4002224). It has no fleet yet, and so does not know that site. This was found too late to be mended.

@@ -14,6 +14,7 @@ package skycube.wire;
  * detour
  * the site finds that its hub is silent                 4 s     HUB_SILENCE
  * the same, if that hub is busy computing               5 s     HUB_PAUSE
+ * the hub finds that the site can no longer send        7.5 s   SENDER_SILENCE
  * the site finds that the relay lags                    3 s     RELAY_LAG
  * </pre>
  */
@@ -23,6 +24,12 @@ public final class FreshnessBudget {
 
     /** A view is reported at least this often, whatever its refresh and however pressed its link. */
     public static final long REPORT_GAP_MILLIS = LIMIT_MILLIS / 2;
+
+    /** A hub hangs up on a site that was sending frames, once it has been silent for this long. */
+    public static final long SENDER_SILENCE_MILLIS = 7_500;
+
+    /** A view with a slower refresh is reported this often. After that hang-up, it leaves the site 1.5 s to open another way. */
+    public static final long SLOWEST_REFRESH_MILLIS = LIMIT_MILLIS - SENDER_SILENCE_MILLIS - 1_500;
 
     /** A window that has news is evaluated at least this often, however costly it is and however many frames wait. */
     public static final long EVALUATION_GAP_MILLIS = 2_500;

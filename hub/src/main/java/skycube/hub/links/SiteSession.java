@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.BulkBytesAcknowledger;
 import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.Session;
 
 /** One connection from a site's leader, with what this hub has told it and when it last brought a frame. */
@@ -15,7 +16,7 @@ final class SiteSession {
      * A site that still hears this hub cannot tell a dead way up from a slow one. The hub can, and hangs up soon after
      * a pulse is overdue, so that the site turns to the other hub within the promised 15 s.
      */
-    private static final long SENDER_SILENCE_MILLIS = 7_500;
+    private static final long SENDER_SILENCE_MILLIS = FreshnessBudget.SENDER_SILENCE_MILLIS;
 
     /** A site pulses more often. One that is silent for longer will not confirm anything soon. */
     private static final long REACH_MILLIS = 7_000;

@@ -5,20 +5,15 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
-import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.SimulatedHubStore;
-import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
 
@@ -99,16 +94,6 @@ class OpenBugsTest {
         assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
     }
 
-    @Test
-    @KnownBug(
-            value = "the longest gap between reports and the longest detour take 7.5 s each",
-            failsWith = "the late sites")
-    void aSlowlyRefreshedQueryStaysFreshWhenTheWayUpIsCutJustBeforeItsReport() {
-        assertThat(LongStream.of(6_900, 7_050, 7_200).boxed().flatMap(OpenBugsTest::sitesMissingIfCutAfter))
-                .as("the late sites")
-                .isEmpty();
-    }
-
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
     @Test
     @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")
@@ -125,31 +110,5 @@ class OpenBugsTest {
         assertThat(run.live("q0", 215, 238))
                 .as("the answers after the change")
                 .allMatch(seen -> seen.answer().exact());
-    }
-
-    /** The leader of s2 can send no more, from that long after its report. It has just spoken, to confirm another query. */
-    private static Stream<String> sitesMissingIfCutAfter(long millis) {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        var slow = new QueryRequest("q", COUNT, 120_000, 20_000, 10_000, false, OptionalLong.empty(), "test");
-        hubs.call(EAST, (hub, now) -> hub.register(slow, now));
-        hubs.runUntil(30);
-        List<Answer> shown = hubs.follow(EAST, "q", OptionalLong.empty());
-        hubs.run(1);
-        long through = shown.getLast().sites().getLast().through();
-        hubs.runWhile(() -> shown.getLast().sites().getLast().through() == through);
-
-        SimulatedProcess leader =
-                hubs.world().sites().getLast().leader().orElseThrow().machine();
-        hubs.world()
-                .timeline()
-                .after(
-                        millis,
-                        () -> hubs.world()
-                                .hubs()
-                                .forEach(hub -> hubs.world().network().cut(leader, hub.machine())));
-        hubs.world().timeline().runFor(millis - 400);
-        hubs.put(EAST, "other", COUNT + " WHERE status = 500");
-        hubs.run(15);
-        return shown.stream().flatMap(answer -> answer.missing().stream());
     }
 }

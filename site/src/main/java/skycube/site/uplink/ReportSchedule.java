@@ -50,7 +50,7 @@ final class ReportSchedule {
     private long cutAt = Now.LONG_AGO;
 
     void refreshEvery(long millis) {
-        refreshMillis = Math.min(millis, LONGEST_MILLIS);
+        refreshMillis = Math.min(millis, FreshnessBudget.SLOWEST_REFRESH_MILLIS);
     }
 
     void hurry() {
