@@ -29,4 +29,6 @@ Two sites of 50,000 records a second, flooded from second 5. A leader is killed 
 | cold groups, first reports and lanes | 5 | 16.1 s | queries over the flood's keys | 22 s |
 | and shared slices | 32, shared | 13.5 s | none | 10 s |
 
+At the full rate, [reports still waited for the largest loads](reports-wait-for-loads.md).
+
 **What remains.** A follower has never run the uplink's code, so a new leader's first frames take 1 to 2 s each on a starved core.

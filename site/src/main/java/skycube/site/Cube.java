@@ -11,6 +11,7 @@ import skycube.cube.PartialTotals;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.cube.aggregate.ExactPercentileView;
 
 /**
@@ -47,6 +48,13 @@ public interface Cube {
         default boolean takeLargeChunk(Supplier<PartialTotals> totals) {
             return false;
         }
+
+        /**
+         * The load has proved large, and may have to wait for others.
+         *
+         * @param boundsReader any thread may call it, to begin a far quicker read of bounds on each part of the same totals
+         */
+        default void onLarge(Supplier<CompletableFuture<List<EncodedTotals.Bounds>>> boundsReader) {}
 
         /** The load begins anew, so all that it has handed over is void. */
         void startOver();

@@ -12,6 +12,7 @@ import skycube.cube.KeyList;
 import skycube.cube.KeyedTotals;
 import skycube.cube.PartialTotals;
 import skycube.cube.PooledZstd;
+import skycube.cube.Totals;
 import skycube.cube.ViewShape;
 
 /**
@@ -28,6 +29,9 @@ import skycube.cube.ViewShape;
  */
 public record EncodedTotals(byte[] totals, byte[] values) {
     private static final int MIN_PACKED_BYTES = 256;
+
+    /** By measure, the {@linkplain Fold#furthest furthest} total of any of a chunk's groups, and that of them all. */
+    public record Bounds(long[] caps, long[] totals) {}
 
     /** Hears of one cell of a distribution. */
     interface CellReader {
@@ -96,6 +100,22 @@ public record EncodedTotals(byte[] totals, byte[] values) {
         }
     }
 
+    /** Reads a chunk's first part without building a table, which takes a small part of the time. */
+    public static Bounds boundsOf(byte[] totals, ViewShape shape) {
+        var in = new ByteReader(unpack(totals));
+        var bounds = new Bounds(shape.identities(), shape.identities());
+        int beforeNulls = ViewShape.widthBeforeNulls(shape.folds());
+        int groups = skipKeys(in);
+        surveyColumns(in, groups, 0, beforeNulls, shape.folds(), bounds);
+        for (int distribution = 0; distribution < shape.distributions(); distribution++) {
+            surveyColumns(in, skipKeys(in), 0, 1, List.of(Fold.COUNT), new Bounds(new long[1], new long[1]));
+        }
+        if (in.remaining() > 0) {
+            surveyColumns(in, groups, beforeNulls, shape.width(), shape.folds(), bounds);
+        }
+        return bounds;
+    }
+
     static void readValues(byte[] values, CellReader reader) {
         var in = new ByteReader(values);
         for (int distribution = 0; in.remaining() > 0; distribution++) {
@@ -147,6 +167,29 @@ public record EncodedTotals(byte[] totals, byte[] values) {
         for (int measure = from; measure < to; measure++) {
             for (int row : rows) {
                 into.merge(row, measure, in);
+            }
+        }
+    }
+
+    /** Returns how many there were. */
+    private static int skipKeys(ByteReader in) {
+        int rows = in.count();
+        for (int row = 0; row < rows; row++) {
+            in.skip(in.count());
+        }
+        return rows;
+    }
+
+    private static void surveyColumns(ByteReader in, int rows, int from, int to, List<Fold> folds, Bounds into) {
+        var one = new Totals(folds);
+        one.ensure(0);
+        for (int measure = from; measure < to; measure++) {
+            Fold fold = folds.get(measure);
+            for (int row = 0; row < rows; row++) {
+                one.clear(0);
+                one.merge(0, measure, in);
+                into.caps[measure] = fold.furthest(into.caps[measure], one.get(0, measure));
+                into.totals[measure] = fold.merge(into.totals[measure], one.get(0, measure));
             }
         }
     }

@@ -19,7 +19,9 @@ class CutWayUpTest {
 
     @Test
     void aSlowlyRefreshedQueryStaysFreshWhenTheWayUpIsCutJustBeforeItsReport() {
-        assertThat(LongStream.of(5_400, 5_550, 5_700, 6_900, 7_050, 7_200).boxed().flatMap(CutWayUpTest::sitesMissingIfCutAfter))
+        assertThat(LongStream.of(5_400, 5_550, 5_700, 6_900, 7_050, 7_200)
+                        .boxed()
+                        .flatMap(CutWayUpTest::sitesMissingIfCutAfter))
                 .as("the late sites")
                 .isEmpty();
     }

@@ -95,6 +95,7 @@ final class ViewOutboxes {
     private List<WindowOutbox> queued() {
         return all().stream()
                 .filter(outbox -> outbox.isSealed() && !outbox.isChanged() && outbox.withheldGroups() > 0)
+                .filter(outbox -> !isLoading(outbox.window()))
                 .sorted(Comparator.comparingLong(WindowOutbox::usedAt).reversed())
                 .skip(1)
                 .toList();
@@ -154,7 +155,7 @@ final class ViewOutboxes {
     void mergeSealedIn(Cube cube) {
         for (WindowOutbox outbox : all()) {
             Span window = outbox.window();
-            if (outbox.deferredGroups() > 0 && outbox.isSealed() && !outbox.isChanged()) {
+            if (outbox.deferredGroups() > 0 && outbox.isSealed() && !outbox.isChanged() && !isLoading(window)) {
                 var borrower = new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
                 outbox.lendGroupsTo(borrower);
                 Supplier<PartialTotals> work = () -> {
@@ -197,6 +198,20 @@ final class ViewOutboxes {
 
     boolean isLoading(Span window) {
         return loads.containsKey(window);
+    }
+
+    /** Whether it is loading, and there are not even bounds on what that will bring. */
+    boolean isUnknown(Span window) {
+        return isLoading(window) && !(find(window) instanceof WindowOutbox outbox && outbox.isReportedBeforeLoad());
+    }
+
+    /** If that window's first report has long waited for its load, it goes with bounds in place of the groups. */
+    void boundIfSlow(Span window, Now now) {
+        if (find(window) instanceof WindowOutbox outbox
+                && outbox.awaitsFirstReport()
+                && loads.get(window) instanceof WindowLoad load) {
+            load.pollBounds(now).ifPresent(outbox::reportBeforeLoad);
+        }
     }
 
     boolean isDiskShort() {

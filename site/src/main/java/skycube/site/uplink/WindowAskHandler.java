@@ -55,6 +55,9 @@ final class WindowAskHandler {
     private final ViewOutboxes outboxes;
     private final WindowSeriesTracker follower;
     private final WaitingAsks waiting = new WaitingAsks();
+    /** The past windows that are loading, and for which the 15 s run. */
+    private final List<Span> uncoveredLoads = new ArrayList<>();
+
     private final List<Splitting> splittings = new ArrayList<>();
     private final List<Span> tooCostly = new ArrayList<>();
 
@@ -161,14 +164,22 @@ final class WindowAskHandler {
         outboxes.mergeSealedIn(cube);
         for (Span window : outboxes.loading()) {
             finishLoad(window, onGone, now);
+            if (follower.awaits(window) || uncoveredLoads.contains(window)) {
+                outboxes.boundIfSlow(window, now);
+            }
         }
+        uncoveredLoads.removeIf(window -> !outboxes.isLoading(window));
         if (pending.poll(now)) {
             follower.unfollow();
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
         while (mayLoadAnother(room)) {
+            boolean isUncovered = waiting.hasUncovered();
             List<Ask> asks = waiting.takeNext();
             Span window = asks.getFirst().window();
+            if (isUncovered) {
+                uncoveredLoads.add(window);
+            }
             // A series of panes may have loaded it meanwhile, and a second load would count its records twice.
             WindowOutbox outbox = Objects.requireNonNullElseGet(outboxes.find(window), () -> loadSealed(window, room));
             asks.forEach(ask -> serve(ask, outbox, now));
@@ -200,6 +211,7 @@ final class WindowAskHandler {
                 .removeIf(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
                         && !follower.awaits(outbox.window())
+                        && !outboxes.isLoading(outbox.window())
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() >= leastBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));
@@ -212,7 +224,14 @@ final class WindowAskHandler {
 
     private boolean mayLoadAnother(Room room) {
         boolean hasTurn = room == Room.FOR_ANY ? hasWaitingAsks() : room != Room.FOR_NONE && waiting.hasUncovered();
-        return hasTurn && outboxes.loading().size() < (outboxes.isDiskShort() ? 1 : PAST_LOADS_AT_ONCE);
+        return hasTurn && (outboxes.isDiskShort() ? !outboxes.isLoading() : loadsAhead() < PAST_LOADS_AT_ONCE);
+    }
+
+    /** A window for which the 15 s run does not wait for the loads of those that can be reported already. */
+    private long loadsAhead() {
+        return outboxes.loading().stream()
+                .filter(window -> !waiting.hasUncovered() || outboxes.isUnknown(window))
+                .count();
     }
 
     private WindowOutbox loadSealed(Span window, Room room) {
@@ -232,7 +251,9 @@ final class WindowAskHandler {
     /** A followed window must never pass for empty, so its series begins after it, or else starts over. */
     private void onLoadFailed(WindowOutbox outbox, Throwable failure, Consumer<Span> onGone, Now now) {
         boolean isAwaited = follower.awaits(outbox.window());
-        if (failure instanceof ExpiredException || failure instanceof RollUpPendingException) {
+        if (outbox.isReportedBeforeLoad() && follower.speaksFor(outbox.window())) {
+            close();
+        } else if (failure instanceof ExpiredException || failure instanceof RollUpPendingException) {
             follower.skipThrough(outbox.window());
         } else if (isAwaited) {
             close();

@@ -1,9 +1,15 @@
 package skycube.site.uplink;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
 import skycube.cube.PartialTotals;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.Cube;
 
 /**
@@ -17,6 +23,9 @@ final class WindowLoad implements Cube.Overflow {
     /** A window of up to this size is always kept whole. */
     private static final long LEAST_ROOM_BYTES = 1 << 18;
 
+    /** Most loads end within this time. After a change of leader, a longer wait could miss the 15 s. */
+    private static final long PATIENCE_MILLIS = 1_500;
+
     private final Supplier<WindowOutbox> blank;
     private final long roomBytes;
     private final CompletableFuture<PartialTotals> reading;
@@ -24,6 +33,10 @@ final class WindowLoad implements Cube.Overflow {
 
     /** Only the cube touches it until the load is done. */
     private WindowOutbox loaded;
+
+    private volatile @Nullable Supplier<CompletableFuture<List<EncodedTotals.Bounds>>> boundsReader;
+    private @Nullable CompletableFuture<List<EncodedTotals.Bounds>> bounds;
+    private long patientUntil = Long.MAX_VALUE;
 
     WindowLoad(
             Supplier<WindowOutbox> blank,
@@ -55,6 +68,23 @@ final class WindowLoad implements Cube.Overflow {
     @Override
     public void startOver() {
         loaded = blank.get();
+    }
+
+    @Override
+    public void onLarge(Supplier<CompletableFuture<List<EncodedTotals.Bounds>>> reader) {
+        boundsReader = reader;
+    }
+
+    /** Call it again and again while a report waits for the load. If that takes long, it reads bounds on what the load will bring. */
+    Optional<List<EncodedTotals.Bounds>> pollBounds(Now now) {
+        patientUntil = Math.min(patientUntil, now.elapsed() + PATIENCE_MILLIS);
+        var reader = boundsReader;
+        if (bounds == null && reader != null && now.elapsed() >= patientUntil) {
+            bounds = reader.get();
+        }
+        return Optional.ofNullable(bounds)
+                .filter(read -> read.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow);
     }
 
     CompletableFuture<WindowOutbox> result() {

@@ -24,6 +24,7 @@ import skycube.cube.PartialTotals;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.uplink.BandedHistograms.Cell;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Steer;
@@ -79,6 +80,9 @@ final class WindowOutbox {
     private @Nullable RowsByWeight leftOver;
 
     private long usedAt;
+
+    /** Bounds on what its load will bring. While they are present, reports have only its coverage and caps, and asks wait. */
+    private @Nullable List<EncodedTotals.Bounds> unloaded;
 
     WindowOutbox(Span window, ViewShape shape, SendPolicy policy, Coarsener coarsener) {
         this.window = window;
@@ -163,18 +167,26 @@ final class WindowOutbox {
 
     /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
     long backlog() {
+        if (isReportedBeforeLoad()) {
+            return changed ? 1 : 0;
+        }
         return leftOver == null ? Math.max(cellsWith(0), openingCells()) : cellsWith(leftOver.size());
     }
 
     /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
     long openingCells() {
-        return awaitsFirstReport() && thresholds.inForce().contains(SendThreshold.OPEN)
+        return awaitsFirstReport()
+                        && !isReportedBeforeLoad()
+                        && thresholds.inForce().contains(SendThreshold.OPEN)
                 ? cellsWith(withholding.groups())
                 : 0;
     }
 
     /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
     long urgentBacklog() {
+        if (isReportedBeforeLoad()) {
+            return backlog();
+        }
         return cellsWith(leftOver == null || !askedGroups.isEmpty() ? 0 : leftOver.heavierThan(HEAVY_SHARE));
     }
 
@@ -191,6 +203,7 @@ final class WindowOutbox {
     boolean passesOn(int groups) {
         return withholding.groups() == 0
                 && !isSummarized()
+                && !isReportedBeforeLoad()
                 && (thresholds.areFew(groups) || thresholds.inForce().contains(SendThreshold.OPEN));
     }
 
@@ -254,7 +267,18 @@ final class WindowOutbox {
         withholding = loaded.withholding;
         thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);
-        changed |= firstFrame < 0;
+        changed |= !isSealed();
+        asked = true;
+        unloaded = null;
+    }
+
+    /** Lets it be reported although its load has not ended. */
+    void reportBeforeLoad(List<EncodedTotals.Bounds> onLoad) {
+        unloaded = onLoad;
+    }
+
+    boolean isReportedBeforeLoad() {
+        return unloaded != null;
     }
 
     /**
@@ -357,6 +381,9 @@ final class WindowOutbox {
      * large table, the report is <em>brief</em>: it looks only at the groups that have grown, and a top-up follows.
      */
     Status drain(int maxCells, boolean hasTime, long frame, List<Block> blocks, Now now) {
+        if (unloaded != null) {
+            return takeStatus(boundsWith(unloaded), List.of(), frame, now);
+        }
         if (flood().isFlooded() && policy.listsAll()) {
             withholding.nameVictims();
         }
@@ -387,17 +414,23 @@ final class WindowOutbox {
         if (withheld != null && askedGroups.isEmpty() && !isSummarized()) {
             withheld = withheld.within(filters.takeReply());
         }
-        var status = new Status(
-                window,
-                firstFrame < 0,
-                sealedAt,
-                late,
-                silentProducers,
-                withheld,
-                takeSplits(1 + maxCells / RangeSplit.WAYS));
+        asked = isBrief;
+        return takeStatus(withheld, takeSplits(1 + maxCells / RangeSplit.WAYS), frame, now);
+    }
+
+    private @Nullable Withheld boundsWith(List<EncodedTotals.Bounds> more) {
+        var sum = new WithheldSummary(shape);
+        more.forEach(part -> sum.add(part.caps(), part.totals()));
+        if (withholding.quickBounds() instanceof Withheld own) {
+            sum.add(own.caps(), own.totals());
+        }
+        return sum.bounds();
+    }
+
+    private Status takeStatus(@Nullable Withheld withheld, List<RangeSplit> takenSplits, long frame, Now now) {
+        var status = new Status(window, firstFrame < 0, sealedAt, late, silentProducers, withheld, takenSplits);
         firstFrame = firstFrame < 0 ? frame : firstFrame;
         changed = false;
-        asked = isBrief;
         usedAt = now.elapsed();
         return status;
     }

@@ -48,11 +48,12 @@ final class WindowSeriesTracker {
         followed.clear();
     }
 
-    /** Marks the series whose first windows have loaded, and returns whether there were any. */
+    /** Marks the series whose first windows have loaded, or at least have bounds, and returns whether there were any. */
     boolean markReady() {
         boolean becameReady = false;
         for (TrackedWindowSeries one : followed) {
-            if (!one.ready && outboxes.loading().stream().noneMatch(one.series::has)) {
+            if (!one.ready
+                    && outboxes.loading().stream().filter(one.series::has).noneMatch(outboxes::isUnknown)) {
                 one.ready = true;
                 becameReady = true;
             }
@@ -70,6 +71,11 @@ final class WindowSeriesTracker {
     /** Whether a series waits for that window to load. */
     boolean awaits(Span window) {
         return followed.stream().anyMatch(one -> !one.ready && one.series.has(window));
+    }
+
+    /** Whether reports speak for that window, so that it passes for empty unless it has an outbox or has been reported. */
+    boolean speaksFor(Span window) {
+        return readySeries().stream().anyMatch(series -> series.has(window));
     }
 
     /** Lets the series that wait for that window begin after it. */
@@ -249,10 +255,10 @@ final class WindowSeriesTracker {
         }
     }
 
-    /** Whether a report may speak of it: it has loaded, and the hub can tell which position it is true for. */
+    /** Whether a report may speak of it: it has loaded or has bounds, and the hub can tell which position it is true for. */
     boolean isReportable(WindowOutbox outbox) {
         Span window = outbox.window();
-        if (outboxes.isLoading(window)) {
+        if (outboxes.isUnknown(window)) {
             return false;
         }
         boolean awaited = false;

@@ -116,10 +116,9 @@ final class WithheldTotals {
         cells().allRows().stream()
                 .filter(row -> cells().get(row, 0) > 0)
                 .forEach(row -> reader.accept(key.clear().encoded(cells().keys(), row)));
-        lots()
-                .forEach(coldRows -> coldRows.rows().stream()
-                        .forEach(row -> reader.accept(
-                                key.clear().encoded(coldRows.table().groups().keys(), row))));
+        lots().forEach(coldRows -> coldRows.rows().stream()
+                .forEach(row -> reader.accept(
+                        key.clear().encoded(coldRows.table().groups().keys(), row))));
     }
 
     /** For reading. */
@@ -152,7 +151,11 @@ final class WithheldTotals {
     long memoryBytes() {
         return isSummarized()
                 ? 0
-                : unsent.memoryBytes() + sent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes() + deferred.memoryBytes();
+                : unsent.memoryBytes()
+                        + sent.memoryBytes()
+                        + sizes.memoryBytes()
+                        + cold.memoryBytes()
+                        + deferred.memoryBytes();
     }
 
     boolean isSummarized() {

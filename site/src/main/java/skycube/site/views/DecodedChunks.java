@@ -14,7 +14,11 @@ import skycube.cube.aggregate.EncodedTotals;
  * dozens of windows. Safe for any thread.
  */
 final class DecodedChunks {
-    private record Id(ViewShape shape, int bytes, long digest) {}
+    private record Id(ViewShape shape, int bytes, long digest) {
+        Id(EncodedTotals chunk, ViewShape shape) {
+            this(shape, chunk.totals().length, Digest.of(chunk.totals()));
+        }
+    }
 
     private static final class Entry {
         private WeakReference<@Nullable PartialTotals> totals = new WeakReference<>(null);
@@ -36,12 +40,22 @@ final class DecodedChunks {
         }
     }
 
+    private static final int MOST_BOUNDS = 4_096;
+
     private final Map<Id, Entry> entries = new ConcurrentHashMap<>();
+    private final Map<Id, EncodedTotals.Bounds> bounds = new ConcurrentHashMap<>();
+
+    /** Nobody may write to the result. */
+    EncodedTotals.Bounds boundsOf(EncodedTotals chunk, ViewShape shape) {
+        if (bounds.size() >= MOST_BOUNDS) {
+            bounds.clear();
+        }
+        return bounds.computeIfAbsent(new Id(chunk, shape), _ -> EncodedTotals.boundsOf(chunk.totals(), shape));
+    }
 
     /** Nobody may write to the result. */
     PartialTotals totalsOf(EncodedTotals chunk, ViewShape shape) {
         entries.values().removeIf(Entry::isUnused);
-        var id = new Id(shape, chunk.totals().length, Digest.of(chunk.totals()));
-        return entries.computeIfAbsent(id, _ -> new Entry()).totalsOf(chunk, shape);
+        return entries.computeIfAbsent(new Id(chunk, shape), _ -> new Entry()).totalsOf(chunk, shape);
     }
 }

@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +91,16 @@ final class ViewReader {
                         () -> new SpillingTotalsMerger(ask.view.result().shape(), overflow, decoded),
                         SpillingTotalsMerger::add)
                 .rest();
+    }
+
+    /** The bounds of each of the chunks that {@link #totals} would merge. */
+    List<EncodedTotals.Bounds> bounds(Ask ask) {
+        return gather(
+                ask,
+                ChunkPartSelector.TOTALS,
+                ArrayList::new,
+                (all, chunk) ->
+                        all.add(decoded.boundsOf(chunk, ask.view.result().shape())));
     }
 
     PartialTotals exactValues(Ask ask) {

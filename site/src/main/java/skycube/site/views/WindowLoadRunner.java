@@ -65,6 +65,7 @@ final class WindowLoadRunner {
 
     private final Lanes sealed;
     private final Lanes splits;
+    private final BoundedTaskExecutor boundsReads;
     /** A view with expressions can take any time, so each has a lane of its own. */
     private final Map<ComputedColumnProjection, Lanes> projected = new WeakHashMap<>();
 
@@ -89,6 +90,7 @@ final class WindowLoadRunner {
                 new BoundedTaskExecutor(executor, Math.ceilDiv(threads, 2)),
                 new BoundedTaskExecutor(executor, threads));
         splits = new Lanes(new BoundedTaskExecutor(executor, threads), sealed.repairs);
+        boundsReads = new BoundedTaskExecutor(executor, threads);
         this.executor = executor;
         listings = new BoundedTaskExecutor(executor, 1);
     }
@@ -128,9 +130,7 @@ final class WindowLoadRunner {
     }
 
     CompletableFuture<PartialTotals> runAsLoad(Supplier<PartialTotals> work) {
-        var result = new CompletableFuture<PartialTotals>();
-        step(sealed.largeReads, result, () -> result.complete(work.get()));
-        return result;
+        return supply(sealed.largeReads, work);
     }
 
     /** Runs a step towards a result, unless that is no longer wanted, and fails it if the step does. */
@@ -146,6 +146,12 @@ final class WindowLoadRunner {
         });
     }
 
+    private static <T> CompletableFuture<T> supply(BoundedTaskExecutor lane, Supplier<T> work) {
+        var result = new CompletableFuture<T>();
+        step(lane, result, () -> result.complete(work.get()));
+        return result;
+    }
+
     private Lanes lanesFor(Span span, LiveTotalsSnapshot snapshot) {
         if (span.end() <= snapshot.sealedBefore()) {
             return sealed;
@@ -159,6 +165,7 @@ final class WindowLoadRunner {
         try {
             result.complete(reader.totals(ask, new SmallOnly(Math.min(SMALL_BYTES, overflow.maxBytes()))));
         } catch (TooCostlyException _) {
+            overflow.onLarge(() -> supply(boundsReads, () -> reader.bounds(ask)));
             step(lanes.largeReads, result, () -> result.complete(reader.totals(ask, overflow)));
         }
     }

@@ -12,9 +12,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
+import skycube.cube.KeyedTotals;
 import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.Cube;
 import skycube.testing.KnownBug;
 
@@ -126,13 +128,35 @@ class BusyCubeTest {
     }
 
     @Test
+    void aLargeLoadOffersBoundsOnWhatItWillBringAndOnNothingLater() {
+        var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
+        View view = Draws.speedBy(Filter.all(), "domain");
+        rig.add(draws.flood(50_000, window.start()));
+        rig.runTasks();
+        rig.cube.cut();
+        var chunks = new LargeChunks(new ArrayList<>(), new ArrayList<>());
+        var load = rig.cube.load(view, window, chunks);
+        rig.add(draws.flood(1_000, window.start()));
+
+        var _ = rig.await(load);
+
+        KeyedTotals groups = chunks.taken.getFirst().groups();
+        var expected =
+                new EncodedTotals.Bounds(view.shape().identities(), view.shape().identities());
+        groups.survey(groups.allRows(), expected.caps(), expected.totals());
+        assertThat(rig.await(chunks.bounds.getFirst()))
+                .usingRecursiveComparison()
+                .isEqualTo(List.of(expected));
+    }
+
+    @Test
     void loadsShareTheTotalsOfAFloodsSlice() {
         var window = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
         View view = Draws.speedBy(Filter.all(), "domain");
         rig.add(draws.flood(50_000, window.start()));
         rig.runTasks();
         long through = rig.cube.cut().position();
-        var chunks = new LargeChunks(new ArrayList<>());
+        var chunks = new LargeChunks(new ArrayList<>(), new ArrayList<>());
 
         assertThat(rig.await(rig.cube.load(view, window, chunks)).size()).isZero();
         assertThat(rig.await(rig.cube.load(view, window, chunks)).size()).isZero();
@@ -142,7 +166,13 @@ class BusyCubeTest {
         rig.assertTotals(chunks.taken.getFirst(), view, window, through);
     }
 
-    private record LargeChunks(List<PartialTotals> taken) implements Cube.Overflow {
+    private record LargeChunks(List<PartialTotals> taken, List<CompletableFuture<List<EncodedTotals.Bounds>>> bounds)
+            implements Cube.Overflow {
+        @Override
+        public void onLarge(Supplier<CompletableFuture<List<EncodedTotals.Bounds>>> boundsReader) {
+            bounds.add(boundsReader.get());
+        }
+
         @Override
         public long maxBytes() {
             return Long.MAX_VALUE;
