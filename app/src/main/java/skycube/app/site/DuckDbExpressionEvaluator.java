@@ -31,8 +31,10 @@ final class DuckDbExpressionEvaluator implements ScalarExpression.Evaluator {
     private static final long TIMEOUT_MILLIS = 10_000;
 
     private final DuckDbPool pool;
+    private final ExpressionOwners owners;
 
-    DuckDbExpressionEvaluator(DuckDbPool pool) {
+    DuckDbExpressionEvaluator(DuckDbPool pool, ExpressionOwners owners) {
+        this.owners = owners;
         this.pool = pool;
     }
 
@@ -42,7 +44,7 @@ final class DuckDbExpressionEvaluator implements ScalarExpression.Evaluator {
             ScalarExpression.Use use,
             List<List<@Nullable Object>> rows,
             BooleanSupplier isAbandoned) {
-        try (var session = pool.open(TIMEOUT_MILLIS, isAbandoned)) {
+        try (var session = pool.shareOf(owners.of(scalar)).open(TIMEOUT_MILLIS, isAbandoned)) {
             session.load(arguments(scalar, rows));
             var results = session.query("SELECT " + asText(scalar, use) + " FROM arguments");
             if (results.size() != rows.size()) {

@@ -21,12 +21,12 @@ import skycube.app.http.Problem;
 import skycube.app.http.SiteHeaderCheck;
 import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
-import skycube.cube.SharedCapacity;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
+import skycube.cube.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.LookupIndex;
 import skycube.outer.Lookups;
@@ -60,6 +60,7 @@ final class SqlApi {
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
+    private final ExpressionOwners expressionOwners;
     private final SharedCapacity places = new SharedCapacity(MAX_QUESTIONS);
 
     SqlApi(
@@ -69,7 +70,7 @@ final class SqlApi {
             Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
-            AnswerPages pages) {
+            AnswerPages pages, ExpressionOwners expressionOwners) {
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
         var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
@@ -84,6 +85,7 @@ final class SqlApi {
         this.cube = cube;
         this.barrier = barrier;
         this.pages = pages;
+this.expressionOwners = expressionOwners;
     }
 
     void answer(HttpCall call) throws IOException, InterruptedException {
@@ -121,7 +123,7 @@ final class SqlApi {
             if (!places.awaitPlace(owner, deadline - SystemClock.elapsed(), isAbandoned)) {
                 throw new Problem(429, "this node is busy with other questions; try another");
             }
-            try {
+            try (var _ = expressionOwners.add(owner, plans)) {
                 List<SpanSnapshotReader> looks = lookAtOnePosition(plans, span, deadline);
                 var answers = new ArrayList<Answer>();
                 for (Plan plan : plans) {

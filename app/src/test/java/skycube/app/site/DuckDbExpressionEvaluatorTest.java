@@ -1,5 +1,11 @@
 package skycube.app.site;
 
+import java.util.function.BiFunction;
+import skycube.cube.ScalarExpression;
+import skycube.cube.WindowSeries;
+import skycube.wire.Catalog;
+import skycube.wire.SignedEntry;
+import skycube.wire.QueryDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +33,29 @@ class DuckDbExpressionEvaluatorTest {
     @AfterAll
     static void endTheChild() {
         POOL.close();
+    }
+
+    @Test
+    void aTokenThatHasItsShareOfTheProcessesLeavesOneForAnother() throws Exception {
+        String sql = "SELECT count(*) FROM requests GROUP BY duckdb('concat(''%s'', path)', path)";
+        var query = new QueryDefinition(
+                1, "q", sql.formatted("standing"), new WindowSeries(5_000, 5_000, 0), 5_000, false, "greedy", 0, false);
+        var owners = new ExpressionOwners(() -> Catalog.EMPTY.with(SignedEntry.unsigned(List.of(query))));
+        try (var pool = new DuckDbPool(DuckDbPool.Limits.of(2));
+                var _ = pool.shareOf("greedy").open(60_000, () -> false);
+                var _ = owners.add("greedy", List.of(Plan.compile(Schema.CDN, sql.formatted("asked"))));
+                var _ = owners.add("other", List.of(Plan.compile(Schema.CDN, sql.formatted("modest"))))) {
+            BiFunction<String, Boolean, List<byte[]>> evaluate = (text, givesUp) -> new DuckDbExpressionEvaluator(pool, owners)
+                    .evaluate(
+                            Plan.compile(Schema.CDN, sql.formatted(text)).view().scalars().findFirst().orElseThrow(),
+                            ScalarExpression.Use.TEXT,
+                            List.of(List.of("/")),
+                            () -> givesUp);
+
+            assertThatThrownBy(() -> evaluate.apply("standing", true)).hasMessageContaining("this token's share");
+            assertThatThrownBy(() -> evaluate.apply("asked", true)).hasMessageContaining("this token's share");
+            assertThat(evaluate.apply("modest", false)).hasSize(1);
+        }
     }
 
     @Test
@@ -65,7 +94,7 @@ class DuckDbExpressionEvaluatorTest {
             batch.add(MIDNIGHT + 1_000L * line, "a.example", PATHS.get(line), 200, line, 1);
         }
         var picker = new RecordPicker(
-                ViewLocationSpecializer.bind(plan.view(), PLACE), new DuckDbExpressionEvaluator(POOL), () -> false);
+                ViewLocationSpecializer.bind(plan.view(), PLACE), new DuckDbExpressionEvaluator(POOL, new ExpressionOwners(() -> Catalog.EMPTY)), () -> false);
         picker.gather(new PositionedBatch(1, 0, batch.build()));
         picker.pick(Aggregator.ALL_TIME);
         return new LocalQueryTotals(plan, PLACE, picker.toPartial())
