@@ -109,6 +109,7 @@ class RuleTraitsTest {
         who            ; SELECT domain IN (SELECT domain FROM owners) AS who, count(*) FROM requests GROUP BY 1
         who            ; SELECT if(place < 3, domain, '') AS who, sum(n) FROM (SELECT domain, count(*) AS n, rank() OVER (ORDER BY n DESC) AS place FROM requests GROUP BY 1) GROUP BY 1
         site metric    ; UNPIVOT (SELECT site, format_bytes(count(*)) AS volume FROM requests GROUP BY 1) ON volume INTO NAME metric VALUE v
+            class          ; SELECT status_class * 100 AS class, count(*) FROM requests GROUP BY 1
             site kind      ; SELECT site, kind, v FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (VALUES ('all', n), ('half', n / 2)) t(kind, v)
             site           ; SELECT site, note FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1), LATERAL (SELECT n || ' failed' AS note)
             site           ; SELECT site, COLUMNS('^n$')::VARCHAR FROM (SELECT site, count(*) AS n FROM requests GROUP BY 1)

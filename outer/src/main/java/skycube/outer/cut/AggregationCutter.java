@@ -21,6 +21,7 @@ import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
+import skycube.sql.Plan;
 
 /** Cuts one aggregation over the records. If its main part is aligned, that takes HAVING, ORDER BY and LIMIT, and may be the whole query. */
 final class AggregationCutter {
@@ -119,7 +120,18 @@ final class AggregationCutter {
                                 .mapToObj(place -> values.get(place) + " AS " + Quoting.identifier(names.get(place)))
                                 .toList())
                         .filter(outputs -> !hidesKey(outputs, names))
-                        .filter(outputs -> folding.part().compile(outputs).isPresent());
+                        .filter(outputs -> folding.part()
+                                .compile(outputs)
+                                .filter(this::showsGroupsAsKeys)
+                                .isPresent());
+    }
+
+    /** A part takes arithmetic on a key for a value, even if the query groups by it. */
+    private boolean showsGroupsAsKeys(Plan part) {
+        List<JsonNode> items = Field.values(selection.items());
+        return IntStream.range(0, items.size())
+                .filter(place -> selection.groups().stream().anyMatch(group -> Trees.same(group, items.get(place))))
+                .allMatch(place -> part.keyOutputs().contains(part.outputs().get(place)));
     }
 
     /** Whether another value has a key's name, and so would be taken for that key in ORDER BY. */
