@@ -36,7 +36,8 @@ final class ExpressionOwners {
 
     /** Counts a question at this node, which is in no catalog, until it is closed. */
     synchronized Question add(String owner, List<Plan> plans) {
-        List<Part> parts = plans.stream().map(plan -> new Part(owner, plan.sql())).toList();
+        List<Part> parts =
+                plans.stream().map(plan -> new Part(owner, plan.sql())).toList();
         askedHere.addAll(parts);
         return () -> remove(parts);
     }
@@ -49,7 +50,9 @@ final class ExpressionOwners {
         }
         String text = Quoting.literal(expression.sql());
         List<String> known = inCatalog.computeIfAbsent(
-                text, _ -> ownersOf(text, present.liveParts().stream().map(part -> new Part(part.owner(), part.sql()))).toList());
+                text,
+                _ -> ownersOf(text, present.liveParts().stream().map(part -> new Part(part.owner(), part.sql())))
+                        .toList());
         inCatalog.remove(text, List.of());
         return Stream.concat(known.stream(), ownersOf(text, askedHere.stream()))
                 .reduce((one, other) -> one.equals(other) ? one : SEVERAL)

@@ -95,7 +95,8 @@ final class SiteNode {
     /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
     private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
 
-    private final ExpressionOwners expressionOwners = new ExpressionOwners(() -> opened.join().catalog());
+    private final ExpressionOwners expressionOwners =
+            new ExpressionOwners(() -> opened.join().catalog());
     private final SiteCube cube;
     private final AppliedPositionTracker appliedPosition;
     private final ReplicatedLog log;
@@ -121,7 +122,8 @@ final class SiteNode {
         SpillFiles spill = SpillGcTrigger.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts(spill, disk));
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
-        cube.evaluateWith(new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS), expressionOwners));
+        cube.evaluateWith(
+                new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS), expressionOwners));
         cube.followSchema(schema);
         cube.announceLoadsWith(loop::wake);
         appliedPosition = new AppliedPositionTracker(cube);
@@ -196,7 +198,8 @@ final class SiteNode {
                 new LaggingSenderSealHold(log::expect));
         var barrier = new ReadBarrier(log, appliedPosition);
         var export = new ExportApi(this::member, schema, log.records(), barrier);
-        var sql = new SqlApi(schema, this::member, log::hubCheckResults, log::catalog, cube, barrier, pages, expressionOwners);
+        var sql = new SqlApi(
+                schema, this::member, log::hubCheckResults, log::catalog, cube, barrier, pages, expressionOwners);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())

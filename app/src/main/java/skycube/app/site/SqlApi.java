@@ -21,12 +21,12 @@ import skycube.app.http.Problem;
 import skycube.app.http.SiteHeaderCheck;
 import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
+import skycube.cube.SharedCapacity;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
-import skycube.cube.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.LookupIndex;
 import skycube.outer.Lookups;
@@ -70,7 +70,8 @@ final class SqlApi {
             Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
-            AnswerPages pages, ExpressionOwners expressionOwners) {
+            AnswerPages pages,
+            ExpressionOwners expressionOwners) {
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
         var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
@@ -85,7 +86,7 @@ final class SqlApi {
         this.cube = cube;
         this.barrier = barrier;
         this.pages = pages;
-this.expressionOwners = expressionOwners;
+        this.expressionOwners = expressionOwners;
     }
 
     void answer(HttpCall call) throws IOException, InterruptedException {

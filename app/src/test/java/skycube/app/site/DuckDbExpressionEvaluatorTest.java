@@ -1,21 +1,18 @@
 package skycube.app.site;
 
-import java.util.function.BiFunction;
-import skycube.cube.ScalarExpression;
-import skycube.cube.WindowSeries;
-import skycube.wire.Catalog;
-import skycube.wire.SignedEntry;
-import skycube.wire.QueryDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.PositionedBatch;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.RecordPicker;
 import skycube.cube.aggregate.ViewLocationSpecializer;
@@ -23,6 +20,9 @@ import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.wire.Catalog;
+import skycube.wire.QueryDefinition;
+import skycube.wire.SignedEntry;
 
 class DuckDbExpressionEvaluatorTest {
     private static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(1));
@@ -45,12 +45,17 @@ class DuckDbExpressionEvaluatorTest {
                 var _ = pool.shareOf("greedy").open(60_000, () -> false);
                 var _ = owners.add("greedy", List.of(Plan.compile(Schema.CDN, sql.formatted("asked"))));
                 var _ = owners.add("other", List.of(Plan.compile(Schema.CDN, sql.formatted("modest"))))) {
-            BiFunction<String, Boolean, List<byte[]>> evaluate = (text, givesUp) -> new DuckDbExpressionEvaluator(pool, owners)
-                    .evaluate(
-                            Plan.compile(Schema.CDN, sql.formatted(text)).view().scalars().findFirst().orElseThrow(),
-                            ScalarExpression.Use.TEXT,
-                            List.of(List.of("/")),
-                            () -> givesUp);
+            BiFunction<String, Boolean, List<byte[]>> evaluate =
+                    (text, givesUp) -> new DuckDbExpressionEvaluator(pool, owners)
+                            .evaluate(
+                                    Plan.compile(Schema.CDN, sql.formatted(text))
+                                            .view()
+                                            .scalars()
+                                            .findFirst()
+                                            .orElseThrow(),
+                                    ScalarExpression.Use.TEXT,
+                                    List.of(List.of("/")),
+                                    () -> givesUp);
 
             assertThatThrownBy(() -> evaluate.apply("standing", true)).hasMessageContaining("this token's share");
             assertThatThrownBy(() -> evaluate.apply("asked", true)).hasMessageContaining("this token's share");
@@ -94,7 +99,9 @@ class DuckDbExpressionEvaluatorTest {
             batch.add(MIDNIGHT + 1_000L * line, "a.example", PATHS.get(line), 200, line, 1);
         }
         var picker = new RecordPicker(
-                ViewLocationSpecializer.bind(plan.view(), PLACE), new DuckDbExpressionEvaluator(POOL, new ExpressionOwners(() -> Catalog.EMPTY)), () -> false);
+                ViewLocationSpecializer.bind(plan.view(), PLACE),
+                new DuckDbExpressionEvaluator(POOL, new ExpressionOwners(() -> Catalog.EMPTY)),
+                () -> false);
         picker.gather(new PositionedBatch(1, 0, batch.build()));
         picker.pick(Aggregator.ALL_TIME);
         return new LocalQueryTotals(plan, PLACE, picker.toPartial())

@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.array;
 import static skycube.outer.tree.NodeFactory.integer;
 import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
@@ -12,10 +13,12 @@ import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.isSubquery;
 import static skycube.outer.tree.Trees.isWindow;
+import static skycube.outer.tree.Trees.limitOf;
 import static skycube.outer.tree.Trees.lower;
 import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.same;
+import static skycube.outer.tree.Trees.sortsOf;
 import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,29 +36,36 @@ import skycube.outer.tree.DuckDbSyntaxService;
 
 /** Finds the forms of SQL that release 0.2 may have cut wrongly. It errs toward finding one. */
 public final class FormsMisreadByLastRelease {
-    private record Form(String description, Predicate<JsonNode> isAt) {}
+    /** @param needsRefusal whether it shows a misreading only if this release refuses the query */
+    public record Form(String description, boolean needsRefusal, Predicate<JsonNode> isAt) {
+        Form(String description, Predicate<JsonNode> isAt) {
+            this(description, false, isAt);
+        }
+    }
 
     private final Schema schema;
     private final Set<String> recordColumns = new HashSet<>();
     private final Set<String> aliasesOfConstants = new HashSet<>();
     /** The names of the records' columns that the query also gives to other values. */
     private final Set<String> reusedNames = new HashSet<>();
-    /** Whether an item of some SELECT is, or is made from, another of its items. */
-    private boolean hasOverlappingItems;
+    /** Of the items that are, or are made from, another item of their SELECT. */
+    private final Set<String> aliasesOfRepeats = new HashSet<>();
+
+    private final boolean hasSort;
 
     private FormsMisreadByLastRelease(Schema schema, JsonNode query) {
         this.schema = schema;
         schema.columnsWithTimes().forEach(column -> recordColumns.add(lower(column.name())));
         visit(query, this::noteItems);
+        hasSort = contains(query, node -> isQuery(node) && !sortsOf(node).isEmpty());
     }
 
-    /** Describes the first such form in that text. */
-    public static Optional<String> find(DuckDbSession session, Schema schema, String sql) {
+    /** The first such form in that text. */
+    public static Optional<Form> find(DuckDbSession session, Schema schema, String sql) {
         JsonNode query = new DuckDbSyntaxService(session).parse(sql);
         return new FormsMisreadByLastRelease(schema, query)
                 .forms()
                 .filter(form -> contains(query, form.isAt))
-                .map(Form::description)
                 .findFirst();
     }
 
@@ -72,7 +82,17 @@ public final class FormsMisreadByLastRelease {
                 new Form(
                         "DISTINCT ON a constant",
                         node -> namesAny(node.path("distinct_on_targets"), aliasesOfConstants)),
-                new Form("a record's column in a subquery of another table", this::readsRecordInSubquery));
+                new Form("rows that depend on a subquery's order", this::needsOrderOfSubquery),
+                new Form(
+                        "a reused name in a subquery's FROM",
+                        node -> isSubqueryOfOtherTable(node)
+                                && namesAny(node.at("/subquery/node/from_table"), reusedNames)),
+                new Form(
+                        "an aggregate of the records in a subquery of another table",
+                        true,
+                        node -> isSubqueryOfOtherTable(node)
+                                && contains(
+                                        node, call -> Builtins.isAggregate(call) && namesAny(call, recordColumns))));
     }
 
     private void noteItems(JsonNode node) {
@@ -92,7 +112,7 @@ public final class FormsMisreadByLastRelease {
                                     .filter(other -> contains(item, part -> isExpression(part) && same(part, other)))
                                     .count()
                             > 1) {
-                hasOverlappingItems = true;
+                aliasesOfRepeats.add(lower(aliasOf(item)));
             }
         }
     }
@@ -132,20 +152,48 @@ public final class FormsMisreadByLastRelease {
     }
 
     private boolean hasSetsOfAliases(JsonNode select) {
-        return select.path("group_sets").size() > 1 && (hasOverlappingItems || !aliasesOfConstants.isEmpty());
+        return select.path("group_sets").size() > 1
+                && select.get("group_expressions").valueStream().anyMatch(term -> {
+                    JsonNode value = is(term, "VALUE_CONSTANT")
+                            ? select.get("select_list")
+                                    .path(term.at("/value/value").asInt() - 1)
+                            : term;
+                    return Constant.isConstant(value)
+                            || (is(term, "VALUE_CONSTANT") && aliasesOfRepeats.contains(lower(aliasOf(value))))
+                            || namesAny(value, aliasesOfConstants)
+                            || namesAny(value, aliasesOfRepeats);
+                });
     }
 
-    private boolean readsRecordInSubquery(JsonNode node) {
-        JsonNode select = node.at("/subquery/node");
-        JsonNode from = select.path("from_table");
+    /** Rows that only come in another order are not wrong, since the query gives none. */
+    private boolean needsOrderOfSubquery(JsonNode query) {
+        if (!hasSort || !isQuery(query)) {
+            return false;
+        }
+        JsonNode clauses = array(List.of(query.path("select_list"), query.path("where_clause"), query.path("qualify")));
+        boolean wasSortedAgain =
+                query.has("setop_type") || containsOwn(clauses, node -> isWindow(node) || isSubquery(node));
+        boolean picksRows = (limitOf(query).isPresent() && wasSortedAgain)
+                || contains(
+                        query.get("modifiers"),
+                        node -> !node.path("distinct_on_targets").isEmpty());
+        return !query.at("/from_table/table_name").asText().equalsIgnoreCase(schema.table())
+                && ((picksRows && sortsOf(query).isEmpty())
+                        || containsOwn(
+                                clauses,
+                                node -> RankingWindowFunctions.takesRowsAsTheyCome(node)
+                                        && node.get("partitions").isEmpty()));
+    }
+
+    private boolean isSubqueryOfOtherTable(JsonNode node) {
         return isSubquery(node)
-                && !contains(from, table -> table.path("table_name").asText().equalsIgnoreCase(schema.table()))
-                && (namesAny(from, reusedNames)
-                        || contains(select, call -> Builtins.isAggregate(call) && namesAny(call, recordColumns)));
+                && !contains(
+                        node.at("/subquery/node/from_table"),
+                        table -> table.path("table_name").asText().equalsIgnoreCase(schema.table()));
     }
 
     private static boolean hasTotal(JsonNode item) {
-        return containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node));
+        return containsOwn(item, node -> Builtins.isAggregate(node) || isWindow(node) || is(node, "GROUPING_FUNCTION"));
     }
 
     private static boolean namesAny(JsonNode tree, Set<String> names) {

@@ -61,10 +61,7 @@ final class LastReleaseCutCheck {
     Optional<String> refusalOf(QueryDefinition query) throws InterruptedException {
         if (!isKnownToBeSound(query) && !refusals.containsKey(query.id())) {
             try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
-                Optional<String> refusal = FormsMisreadByLastRelease.find(session, schema.get(), query.sql())
-                        .or(() -> Optional.of("a lookup with two spellings of one value")
-                                .filter(_ -> readsRespelledValue(query)))
-                        .filter(_ -> !isCutAlike(session, query))
+                Optional<String> refusal = misreadForm(session, query)
                         .map(form ->
                                 ("the query \"%s\" has %s, which release 0.2 may have misread when it was added. Delete it and add it again;"
                                                 + " give it a \"from\" to have its past windows made anew")
@@ -105,13 +102,24 @@ final class LastReleaseCutCheck {
                 .anyMatch(id -> lookups.upload(id).hasColumnUniqueOnlyAsText());
     }
 
-    private boolean isCutAlike(DuckDbSession session, QueryDefinition query) {
+    private Optional<String> misreadForm(DuckDbSession session, QueryDefinition query) {
+        if (readsRespelledValue(query) && isCutOtherwise(session, query, false)) {
+            return Optional.of("a lookup with two spellings of one value");
+        }
+        return FormsMisreadByLastRelease.find(session, schema.get(), query.sql())
+                .filter(form -> isCutOtherwise(session, query, form.needsRefusal()))
+                .map(FormsMisreadByLastRelease.Form::description);
+    }
+
+    private boolean isCutOtherwise(DuckDbSession session, QueryDefinition query, boolean needsRefusal) {
         CutQuery stored = CutQueryCodec.load(query.cut().orElseThrow());
         try {
             CutQuery present = cutAgain(session, query);
-            return present.parts().equals(stored.parts()) && present.outer().equals(stored.outer());
+            return !needsRefusal
+                    && !(present.parts().equals(stored.parts())
+                            && present.outer().equals(stored.outer()));
         } catch (SqlException _) {
-            return false;
+            return true;
         }
     }
 
