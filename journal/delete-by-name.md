@@ -29,3 +29,6 @@ Names that 0.2.0 had forgotten already cannot be brought back. `CatalogBoundsTes
 **Tests.** `QueryNamesTest.aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery`, `aDeletionByNameThatIsRepeatedAfterAnHourSparesANewerQueryToo`,
 `aDeletionByNameThatIsRepeatedAfterAThousandOthersSparesANewerQuery`, which failed without the digests, `DeletedNamesTest`, and
 `CatalogChangesTest.aClientDeletesNoQueryOfAnotherOwnerThatArrivesWhileItsRequestWaits`.
+
+The hub at first also kept those digests in a set, which took four times their size. `LongRunTest` found it growing. The set is now built from the catalog's entries when it is needed.
+Those entries still grow by about 5 bytes a name, up to their bound.

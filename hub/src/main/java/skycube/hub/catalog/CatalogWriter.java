@@ -155,7 +155,8 @@ public final class CatalogWriter {
                 .toList();
         DeletedNames remembered = catalogStore.deletedNames();
         if (links.sites().fleet().format() >= DeletedNames.FIRST_FORMAT
-                && !old.stream().map(QueryDefinition::name).allMatch(remembered::mayContain)) {
+                && !old.isEmpty()
+                && !old.stream().map(QueryDefinition::name).allMatch(remembered.matcher())) {
             // The newer names go in too, so one entry serves for the next thousand deletions.
             List<String> names =
                     newestFirst.reversed().stream().map(QueryDefinition::name).toList();

@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import skycube.cube.Digest;
 import skycube.cube.Span;
@@ -33,22 +34,24 @@ final class DeletedNames {
 
     private static final String ENTRY_NAME = "~deleted-names";
 
-    private final IntOpenHashSet digests = new IntOpenHashSet();
     private final Map<Long, QueryDefinition> entriesById = new TreeMap<>();
 
-    /** Whether a query may have been deleted under that name. */
-    boolean mayContain(String name) {
-        return digests.size() >= MAX_NAMES || digests.contains(digestOf(name));
+    /** Tells whether a query may have been deleted under a name. It decodes all entries, so use it for many names, and do not keep it. */
+    Predicate<String> matcher() {
+        var digests = new IntOpenHashSet();
+        for (QueryDefinition carrier : entriesById.values()) {
+            ByteBuffer packed = ByteBuffer.wrap(Base64.getDecoder().decode(carrier.sql()));
+            while (packed.hasRemaining()) {
+                digests.add(packed.getInt());
+            }
+        }
+        return name -> digests.size() >= MAX_NAMES || digests.contains(digestOf(name));
     }
 
     /** Call it for each entry that the catalog gains. */
     void onAdded(Catalog.Entry entry) {
         if (entry instanceof QueryDefinition carrier && carrier.name().equals(ENTRY_NAME)) {
             entriesById.put(carrier.id(), carrier);
-            ByteBuffer packed = ByteBuffer.wrap(Base64.getDecoder().decode(carrier.sql()));
-            while (packed.hasRemaining()) {
-                digests.add(packed.getInt());
-            }
         }
     }
 
@@ -61,7 +64,7 @@ final class DeletedNames {
     List<QueryDefinition> entriesFor(List<String> names, long firstId, long time) {
         var entries = new ArrayList<QueryDefinition>();
         names.stream()
-                .filter(name -> !mayContain(name))
+                .filter(matcher().negate())
                 .map(DeletedNames::digestOf)
                 .distinct()
                 .gather(Gatherers.windowFixed(MAX_NAMES_IN_ENTRY))

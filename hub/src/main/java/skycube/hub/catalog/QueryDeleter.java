@@ -115,7 +115,7 @@ public final class QueryDeleter {
     /** Whether a DELETE of that name was ever meant for another query. Nothing tells a late repeat of it from a new request. */
     private boolean mayRepeatAnotherDeletion(String name, QueryDefinition holder) {
         return !catalogStore.names().deletedAs(name).isEmpty()
-                || catalogStore.deletedNames().mayContain(name)
+                || catalogStore.deletedNames().matcher().test(name)
                 || namedTargets.isMeantForAnother(name, holder.id())
                 || (holder.priorDeletions() > 0 && holder.name().equals(name));
     }

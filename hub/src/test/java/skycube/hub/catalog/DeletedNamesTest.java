@@ -14,8 +14,8 @@ class DeletedNamesTest {
     void itKnowsEachOfAHundredThousandNamesAndHardlyAnyOther() {
         remember(100_000);
 
-        assertThat(named("q", 100_000)).allMatch(names::mayContain);
-        assertThat(named("unused", 100_000)).filteredOn(names::mayContain).hasSizeLessThan(10);
+        assertThat(named("q", 100_000)).allMatch(names.matcher());
+        assertThat(named("unused", 100_000)).filteredOn(names.matcher()).hasSizeLessThan(10);
     }
 
     @Test
@@ -23,7 +23,7 @@ class DeletedNamesTest {
         long bytes = remember(2 * DeletedNames.MAX_NAMES);
 
         assertThat(bytes).isLessThan(1_200_000);
-        assertThat(names.mayContain("unused")).isTrue();
+        assertThat(names.matcher().test("unused")).isTrue();
     }
 
     /** Returns the bytes of the entries that this takes. */
