@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
 
 /** Windows that can have had no final with a lost site become final without it, although hubs have lost their disks. */
@@ -64,6 +65,29 @@ class WindowsSparedByAWriteOffTest {
         assertThat(hubs.isFinal(EAST, "s1", 70))
                 .as("the window after the reboot")
                 .isTrue();
+    }
+
+    @Test
+    void anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
+        hubs.put(EAST, "all", COUNT);
+        SimulatedLog backup = hubs.world().sites().getFirst().log().copy();
+        hubs.runUntil(40);
+        hubs.restartSiteOn(0, backup.onKnownCopies());
+        hubs.runUntil(70);
+        hubs.reboot(WEST);
+        hubs.runUntil(90);
+
+        hubs.call(EAST, (hub, now) -> hub.acceptLoss("s0", now));
+        hubs.runUntil(130);
+
+        assertThat(hubs.isFinal(EAST, "all", 100)).isTrue();
+        assertThat(hubs.isFinal(EAST, "all", 45))
+                .as("the window after the restore")
+                .isTrue();
+        assertThat(hubs.isFinal(EAST, "all", 35))
+                .as("one that west may have made from the lost history")
+                .isFalse();
     }
 
     @Test
