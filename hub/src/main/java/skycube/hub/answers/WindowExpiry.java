@@ -16,6 +16,12 @@ import skycube.wire.Fleet;
  * answer from the other hub does.
  */
 final class WindowExpiry {
+    /**
+     * So many of a new query's windows from before the retention of finals are made unread, before the sites let them expire. That
+     * covers the hours of 400 days.
+     */
+    private static final int MAX_EARLY_WINDOWS = 10_000;
+
     private static final AnswerReply.Expired GONE =
             new AnswerReply.Expired("the sites no longer keep that window's records, or its final answer"
                     + " may have been lost with a hub's disk and cannot be made the same again");
@@ -84,9 +90,13 @@ final class WindowExpiry {
         return query.hasGivenUp(window) ? Optional.of(GONE) : Optional.empty();
     }
 
-    /** The query's windows that ended by this time are past the retention of finals, or past an earlier one. */
+    /** The query's windows that ended by this time have expired, or are made only if somebody reads them. */
     long keptFrom(LiveQueryState query) {
-        return Math.max(sealed() - query.sharedPlan().finalsMillis(), query.expiredBy());
+        long time = query.keepsAllAt(sealed())
+                ? Math.min(sealed(), query.definition().createdAt())
+                        - MAX_EARLY_WINDOWS * query.windows().slide()
+                : sealed();
+        return Math.max(time - query.sharedPlan().finalsMillis(), query.expiredBy());
     }
 
     /**

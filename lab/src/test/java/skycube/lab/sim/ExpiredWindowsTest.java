@@ -85,6 +85,19 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    void aWindowFromBeforeTheRetentionOfFinalsOutlastsItsRecordsAlthoughNobodyHasReadIt() {
+        hubs.keepFinalsFor(Duration.ofMinutes(10));
+        forgetful.expireAfter(new Retention(16 * MINUTE, 600 * MINUTE, 6_000 * MINUTE));
+        hubs.run(900);
+        var request = new QueryRequest("q", BY_PATH, MINUTE, MINUTE, 5_000, false, OptionalLong.of(START), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+
+        hubs.run(300);
+
+        assertIsFinal(read(EAST, "q"));
+    }
+
+    @Test
     void aWindowThatIsPastTheRetentionOfFinalsStaysSoAfterARestart() {
         hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
