@@ -14,3 +14,6 @@
 **Cost.** Each request with `format=cloudfront` waits for one more commit. A sender that goes back to the usual order needs a new name, or a header in each batch, for 8 days.
 
 **Test.** `LineSyntaxTest.aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNamesAtAnyNode`.
+
+A second independent test broke the fix twice. A later header in the same batch hid the contradicting one, so the reader now remembers any.
+And a batch's own mark made its retry list saved lines as bad. The number saved now tells how it was read: `ResentBatchTest.aBatchsOwnHeaderDoesNotMakeItsEarlierLinesBadWhenItIsSentAgain`.

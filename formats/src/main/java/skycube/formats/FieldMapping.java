@@ -46,7 +46,7 @@ record FieldMapping(List<Column> columns) {
         for (Column column : columns) {
             Object value = valueOf(column, line);
             if (value == null
-                    && (column.name.equals(TIME) || (isAbsent(column, line) && 2 * ++absent > columns.size()))) {
+                    && (column.name.equals(TIME) || (isAbsent(column, line) && 2 * ++absent > expectedColumns()))) {
                 return ParsedLine.Misfit.ofLayout(
                         "the line lacks the field from which the format takes " + column.name);
             }
@@ -54,6 +54,10 @@ record FieldMapping(List<Column> columns) {
             append(value == null ? column.otherwise : value, json);
         }
         return new ParsedLine.Request(json.append('}').toString().getBytes(UTF_8));
+    }
+
+    private long expectedColumns() {
+        return columns.stream().filter(Column::isExpected).count();
     }
 
     /** A server may leave a few members out. A line that lacks most of them has another layout. */

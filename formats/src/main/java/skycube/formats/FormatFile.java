@@ -1,5 +1,8 @@
 package skycube.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ final class FormatFile {
     private static final String COLUMN = "column ";
 
     private static final Pattern SETTING = Pattern.compile("((?:column )?\\w+)\\s*=\\s*(.+)");
+    private static final Pattern DEFAULT = Pattern.compile("(^|\\|)\\s*default\\s");
     private static final Set<String> NOT_COLUMNS = Set.of("layout", "escapes", "skip", "envelope", "delay");
 
     /** With the time between a lease's renewals, a longer delay would make a site name the shipper as silent. */
@@ -31,6 +35,13 @@ final class FormatFile {
 
     FormatFile(String text) {
         add(text);
+    }
+
+    /** A stock format serves many layouts, so none of them need have all its columns. */
+    static FormatFile ofStock(String text) {
+        var file = new FormatFile(text);
+        file.required.retainAll(Set.of(FieldMapping.TIME));
+        return file;
     }
 
     /** Those lines replace earlier ones. Returns the names that they set. */
@@ -48,8 +59,10 @@ final class FormatFile {
     }
 
     void set(String name, String value) {
-        if (!name.equals("like")) {
-            settings.put(NOT_COLUMNS.contains(name) || name.startsWith(COLUMN) ? name : COLUMN + name, value);
+        if (NOT_COLUMNS.contains(name)) {
+            settings.put(name, value);
+        } else if (!name.equals("like")) {
+            setColumn(name.replace(COLUMN, ""), value);
         } else if (List.of(FormatResolver.STOCK.split(", ", -1)).contains(value)) {
             FormatResolver.read(value).settings.forEach(settings::putIfAbsent);
         } else {
@@ -57,9 +70,11 @@ final class FormatFile {
         }
     }
 
-    void require(String column, String sources) {
-        settings.put(COLUMN + column, sources);
-        required.add(column);
+    void setColumn(String column, String choices) {
+        settings.put(COLUMN + column, choices);
+        if (!DEFAULT.matcher(choices).find()) {
+            required.add(column);
+        }
     }
 
     LineFormat toFormat() {
@@ -118,6 +133,9 @@ final class FormatFile {
             String[] words = choice.strip().split("\\s+", 2);
             if (words.length < 2) {
                 throw new FormatException(name + " needs a unit and a field, as in `text host`");
+            } else if (words[1].matches(".*\\s#.*")) {
+                throw new FormatException(
+                        "a comment needs a line of its own, but found %s = %s".formatted(name, choices));
             } else if (words[0].equals("default")) {
                 otherwise = words[1].matches("\\d{1,18}")
                         ? Long.valueOf(words[1])
@@ -141,9 +159,10 @@ final class FormatFile {
         return constants[words.indexOf(word)];
     }
 
+    /** Lines are matched with a character for each byte, since they need not be valid UTF-8. */
     private static Pattern pattern(String regex) {
         try {
-            return Pattern.compile(regex, Pattern.DOTALL);
+            return Pattern.compile(new String(regex.getBytes(UTF_8), ISO_8859_1), Pattern.DOTALL);
         } catch (PatternSyntaxException e) {
             throw new FormatException(e.getDescription() + " in " + regex);
         }

@@ -30,7 +30,7 @@ public final class FormatResolver {
         }
         FormatFile file = read(name);
         logFormat.ifPresent(text -> file.set("layout", "nginx " + text));
-        extras.forEach((column, field) -> file.require(column, "text " + field.replace("$", "")));
+        extras.forEach((column, field) -> file.setColumn(column, "text " + field.replace("$", "")));
         return file.toFormat();
     }
 
@@ -50,8 +50,9 @@ public final class FormatResolver {
     static FormatFile read(String name) {
         String resource = name.toLowerCase(Locale.ROOT) + ".format";
         try (InputStream stock = name.matches("[\\w-]+") ? FormatResolver.class.getResourceAsStream(resource) : null) {
-            return new FormatFile(
-                    new String(stock != null ? stock.readAllBytes() : Files.readAllBytes(Path.of(name)), UTF_8));
+            return stock != null
+                    ? FormatFile.ofStock(new String(stock.readAllBytes(), UTF_8))
+                    : new FormatFile(new String(Files.readAllBytes(Path.of(name)), UTF_8));
         } catch (IOException _) {
             throw new FormatException("%s is no file that can be read, and none of json, %s".formatted(name, STOCK));
         }

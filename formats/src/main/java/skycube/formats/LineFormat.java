@@ -52,7 +52,7 @@ public interface LineFormat {
         return Set.of();
     }
 
-    /** The members of a JSON line by which a stock format tells a server's own messages from requests. */
+    /** The words of its {@code skip}. They include every member of a JSON line by which it tells a server's own messages from requests. */
     default Set<String> fieldsOfMessages() {
         return Set.of();
     }

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A format that splits a line by a {@link LineLayout}, and makes a record of its fields by a {@link FieldMapping}.
@@ -15,6 +17,8 @@ import java.util.regex.Pattern;
  */
 record MappedFormat(String description, LineLayout layout, Optional<Pattern> skip, FieldMapping mapping, Duration delay)
         implements LineFormat {
+    private static final Pattern WORD = Pattern.compile("\\w{2,}");
+
     @Override
     public Set<String> fields() {
         return mapping.fields();
@@ -27,7 +31,10 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
 
     @Override
     public Set<String> fieldsOfMessages() {
-        return skip.isPresent() && layout instanceof JsonLayout ? Set.of("level", "logger", "msg", "time") : Set.of();
+        return skip.filter(_ -> layout instanceof JsonLayout).stream()
+                .flatMap(pattern -> WORD.matcher(pattern.pattern()).results())
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
     }
 
     @Override

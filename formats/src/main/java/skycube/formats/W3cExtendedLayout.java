@@ -21,6 +21,7 @@ final class W3cExtendedLayout implements LineLayout {
 
     private final Map<Integer, Header> headersByCount = new ConcurrentSkipListMap<>();
     private final List<String> usualNames;
+    private volatile boolean wasContradicted;
 
     /** @param usualNames they hold until a header says otherwise */
     W3cExtendedLayout(String usualNames) {
@@ -74,7 +75,7 @@ final class W3cExtendedLayout implements LineLayout {
 
     @Override
     public boolean contradictsOwnNames() {
-        return headersByCount.get(usualNames.size()) instanceof Header header && !header.names.equals(usualNames);
+        return wasContradicted;
     }
 
     @Override
@@ -92,6 +93,9 @@ final class W3cExtendedLayout implements LineLayout {
         } else {
             List<String> names = namesIn(header);
             headersByCount.put(names.size(), new Header(names, isSkipped));
+            if (names.size() == usualNames.size() && !names.equals(usualNames)) {
+                wasContradicted = true;
+            }
         }
     }
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,34 @@ class FormatResolverTest {
                 {"msec":"1799082005","host":"a.b","uri":"/x","status":200,"bytes_sent":9,"upstream":"5.004, - : 0.120"}""";
 
         assertThat(read(format, line)).isEqualTo(RECORD.formatted("5124000"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nginx, $bytes_sent", "nginx, byte_sent", "nginx-json, bytes_sent # with headers"})
+    void aColumnOfYourOwnThatCouldNeverHaveAValueIsRefused(String like, String field, @TempDir Path folder)
+            throws IOException {
+        Path file =
+                Files.writeString(folder.resolve("own.format"), "like = %s\nbytes = number %s".formatted(like, field));
+
+        assertThatThrownBy(() -> format(file.toString())).hasMessageContaining(field);
+    }
+
+    @Test
+    void optionalColumnsDoNotLetALineOfAnotherLayoutPass() {
+        String optional = Stream.of("a", "b", "c", "d", "e")
+                .map("%1$s = text %1$s | default null\n"::formatted)
+                .collect(Collectors.joining());
+        LineFormat format = FormatResolver.forRequest("like = nginx-json", optional);
+
+        assertThat(format.parse("{\"msec\":\"1799082005\",\"msg\":\"up\"}".getBytes(UTF_8)))
+                .isInstanceOf(ParsedLine.Misfit.class);
+    }
+
+    @Test
+    void aPatternMayHaveLettersBeyondAscii() {
+        LineFormat format = new FormatFile("like = nginx\nskip = .*/prüfung").toFormat();
+
+        assertThat(format.parse("GET /prüfung".getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
     }
 
     @Test

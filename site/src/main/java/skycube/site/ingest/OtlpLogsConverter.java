@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +47,12 @@ final class OtlpLogsConverter {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final List<String> OTHER_TIMES =
             LenientValueParser.TIME_MEMBERS.stream().skip(1).toList();
-    private static final JsonFactory JSON = new JsonFactory();
+    /** It finds the members of every line that a format can read. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(
+                    JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER,
+                    JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+            .build();
 
     private final OtlpMessageReader in;
     private final Set<String> members;
@@ -239,7 +245,7 @@ final class OtlpLogsConverter {
         if (missing.isEmpty() || !line.endsWith("}") || !line.contains(":")) {
             return line;
         }
-        try (JsonParser json = JSON.createParser(line)) {
+        try (JsonParser json = JSON.createParser(line.substring(Math.max(0, line.indexOf('{'))))) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 return line;
             }

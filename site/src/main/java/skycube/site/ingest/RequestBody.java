@@ -17,7 +17,7 @@ final class RequestBody {
     private final LineReaderPool readers;
 
     /** It reads no line itself, so that each parse begins with the same headers. */
-    private final @Nullable LineFormat mapping;
+    private @Nullable LineFormat mapping;
 
     private @Nullable BodyCopyingStream copy;
     private Format format;
@@ -62,10 +62,18 @@ final class RequestBody {
 
     /**
      * Parses a body as it was parsed when that many of its records were saved. The log does not record the end of service that
-     * held then. But if that cost any lines, they were the newest.
+     * held then. But if that cost any lines, they were the newest. Nor does it record whether lines without a header were
+     * taken, which the number shows too.
      */
     ParsedBody parseAsSaved(Format savedAs, Schema schema, SiteTime then, int saved) throws BodyException {
         format = savedAs;
+        if (request.syntax().mapping() instanceof LineFormat own
+                && !own.headers().isEmpty()) {
+            mapping = own.withUnknownColumns();
+            if (read(schema, then).batch().size() < saved) {
+                mapping = own;
+            }
+        }
         ParsedBody whole = read(schema, then);
         Batch good = whole.batch();
         if (good.size() <= saved) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchCodec;
 import skycube.cube.Column;
 import skycube.cube.Schema;
@@ -164,6 +165,15 @@ class LineSyntaxTest {
         assertSameRecords(take(Format.OTLP_JSON, LineSyntax.LOOSE, body), CLEAN);
     }
 
+    @Test
+    void soDoesOneWithAPrefixAndTheEscapesOfNginx() throws Exception {
+        String line = "edge nginx: " + CLEAN.replace("\"country\":\"no\"", "\"agent\":\"\\xC3\\xA9\"");
+        String body = otlp(1, carried(line)).replace("{\"scopeLogs", """
+                {"resource":{"attributes":[{"key":"country","value":{"stringValue":"no"}}]},"scopeLogs""");
+
+        assertSameRecords(take(Format.OTLP_JSON, LineSyntax.of("json", "path = target path", SCHEMA), body), CLEAN);
+    }
+
     @ParameterizedTest
     @CsvSource({"access, 1", "error, 0"})
     void aServersMessageIsPassedOverAlsoIfACollectorHasParsedIt(String logger, int records) throws Exception {
@@ -179,14 +189,31 @@ class LineSyntaxTest {
     }
 
     @Test
-    void aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNamesAtAnyNode() throws Exception {
+    void aParsedRequestWithRenamedMembersIsNotTakenForAServersMessage() throws Exception {
+        String body = """
+                {"kvlistValue":{"values":[{"key":"level","value":{"stringValue":"info"}},{"key":"msg","value":{"stringValue":""}},
+                  {"key":"time","value":{"intValue":%d}},{"key":"code","value":{"intValue":200}},
+                  {"key":"RequestHost","value":{"stringValue":"a.b"}},{"key":"RequestPath","value":{"stringValue":"/x"}},
+                  {"key":"DownstreamContentSize","value":{"intValue":5}},{"key":"Duration","value":{"intValue":9}}]}}""".formatted(NOW);
+
+        Submission taken = take(
+                Format.OTLP_JSON,
+                LineSyntax.of("traefik", "ts = time time\nstatus = number code", SCHEMA),
+                otlp(1, body));
+
+        assertThat(taken.batch().size()).as("%s", taken.rejected()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n#Fields:"})
+    void aBatchWithoutItsHeaderIsNotReadByTheFormatsOwnNamesAtAnyNode(String laterHeader) throws Exception {
         String header =
                 "#Fields: date time a cs-bytes sc-bytes x-host-header cs-uri-stem b sc-status" + " c".repeat(24);
         String line = "2027-01-04\t17:00:05\t-\t70\t512\ta.b\t/x\t-\t200" + "\t-".repeat(24);
         var submitted = new ArrayList<Submission>();
         IngestService first = nodeThatAddsTo(submitted);
 
-        post(first, Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), header + "\n" + line);
+        post(first, Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), header + "\n" + line + laterHeader);
         post(nodeThatAddsTo(submitted), Format.NDJSON, LineSyntax.of("cloudfront", "", SCHEMA), line);
 
         assertThat(submitted).filteredOn(each -> each.batch().size() > 0).hasSize(1);

@@ -46,6 +46,7 @@ class ResentBatchTest {
 
     private LogState state = new LogState(new MemoryRecords());
     private long clock = NOW;
+    private LineSyntax syntax = LineSyntax.STRICT;
     private final IngestService ingest = new IngestService(
             new SiteSchema(Schema.CDN, () -> state.catalog()), () -> SiteTime.exactly(clock), this::append, 0);
 
@@ -111,6 +112,18 @@ class ResentBatchTest {
                 .map(Rejection::line)
                 .containsExactly(2, 3);
         assertThat(take("edge", 0, part, Format.NDJSON)).isEqualTo(new Conflict(1));
+    }
+
+    @Test
+    void aBatchsOwnHeaderDoesNotMakeItsEarlierLinesBadWhenItIsSentAgain() throws IOException {
+        syntax = LineSyntax.of("cloudfront", "ts = time date", Schema.CDN);
+        String line = NOW + "\t-\t-\t5\t-\tGET\ta.b\t/x\t200" + "\t1".repeat(24);
+        String body = line + "\njunk".repeat(101) + "\n#Fields:" + " other".repeat(33);
+
+        Receipt first = send("edge", 1, body, Format.NDJSON);
+
+        assertThat(first.saved()).isOne();
+        assertThat(send("edge", 1, body, Format.NDJSON)).isEqualTo(first);
     }
 
     @Test
@@ -214,9 +227,11 @@ class ResentBatchTest {
         return ingest.take(new IngestService.Request(
                 new ByteArrayInputStream(body.getBytes(UTF_8)),
                 format,
+                syntax,
                 BodyCompression.IDENTITY,
                 new IngestService.Sequence(producer, sequence),
-                "test"));
+                "test",
+                null));
     }
 
     private CompletableFuture<Outcome> append(Submission submission) {
