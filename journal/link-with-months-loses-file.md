@@ -9,3 +9,5 @@
 **Cost.** A link that is pointed at a quite different file during a stop can bring one question about a neighbour.
 
 **Tests.** Ten cases of `EasilyMissedLinesTest`, which all fail without the fix.
+
+A second independent test found three more silent cases: another language's month as a folder, AM and PM, and a last known target that is gone and had another word. The shipper now asks in each, and each is among those tests.

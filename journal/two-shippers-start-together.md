@@ -11,3 +11,6 @@ The first try sent a body of each shipper's own, and expected a 409 for the seco
 **What remains.** A repeated request would meet its own mark, so a claim that gets no answer is not tried again. Storing who set a mark would mend that, at the price of a new format. That was not tried.
 
 **Tests.** `EasilyDoubledLinesTest.ofTwoShippersThatBothFindALogNewOnlyOneSendsIt`, which fails without the fix, and `LogStateTest.onlyTheFirstWhoClaimsAMarkGetsIt`.
+
+An independent test broke the fix. A shipper that asked amid the other's claims was refused, and had struck off the marks that it did not find. Its restart with `skip` doubled 550 of 600 lines.
+A refusal now keeps them all to be asked for again: `oneThatWasRefusedAmidTheOthersClaimsAsksForEveryLogAgain`. In 5 of 61 runs both shippers gave up, so they now claim in one order and stop at a loss.

@@ -25,6 +25,10 @@ record LostStateCheck(
     void run() throws IOException, InterruptedException {
         List<Long> known = askForMarks();
         if (!known.isEmpty()) {
+            // Another shipper may be amid its claims. After a refusal, the next start must ask for the other marks
+            // again.
+            checkpoint.marksToAsk().addAll(fingerprints.unclaimed());
+            checkpoint.save();
             List<LogFile> files = logs.filesWithAnyOf(known);
             Predicate<RawLineChunk> isInDoubt = lines -> !Collections.disjoint(known, lines.marks());
             if ((!files.isEmpty() || checkpoint.spoolFile().holds(isInDoubt)) && !decideToResend(files)) {

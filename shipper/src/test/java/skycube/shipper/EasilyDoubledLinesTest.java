@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.refusal.UncertainLinesPolicy;
@@ -99,6 +100,28 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
         assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
         state = own;
         assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void oneThatWasRefusedAmidTheOthersClaimsAsksForEveryLogAgain() throws Exception {
+        arguments = List.of(log, log.resolveSibling("other.log"));
+        for (Path each : arguments) {
+            serve(each, 0, 2);
+        }
+        var isOtherDue = new AtomicBoolean(true);
+        nodes = List.of(batch -> {
+            RetryingSender.Reply reply = site.post(batch);
+            if (batch.sequence() > 0 && isOtherDue.getAndSet(false)) {
+                assertThatThrownBy(this::shipFromAnotherMachine).hasMessageContaining("has lines of this log already");
+            }
+            return reply;
+        });
+        ship();
+
+        whenUnsure = UncertainLinesPolicy.SKIP;
+        ship();
 
         assertAllSavedAndNoMore();
     }

@@ -209,7 +209,15 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Mon Tue Wed", "Mo Di Mi", "30-Okt 31-Okt 01-Nov", "01-01-27 15-01-27 02-02-27"})
+    @ValueSource(
+            strings = {
+                "Mon Tue Wed",
+                "Mo Di Mi",
+                "30-Okt 31-Okt 01-Nov",
+                "01-01-27 15-01-27 02-02-27",
+                "2026/Dez/30 2026/Dez/31 2027/Jan/01",
+                "08-11AM 08-01PM 09-09AM"
+            })
     void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
         turnLinkThrough(names);
 
@@ -233,6 +241,14 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         }
 
         assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
+    }
+
+    @Test
+    void norIfItIsGoneAndHadAnotherWordInItsName() throws Exception {
+        turnLinkThrough("30-Dez 31-Dez 01-Jan");
+        Files.delete(log.resolveSibling("access-30-Dez.log"));
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access-31-Dez.log");
     }
 
     @Test
@@ -285,6 +301,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     private void turnLinkThrough(String numbers) throws Exception {
         for (String number : numbers.split(" ", -1)) {
             Path file = log.resolveSibling("access-" + number + ".log");
+            Files.createDirectories(file.getParent());
             serve(file, written.size(), 2);
             boolean isFirst = !Files.deleteIfExists(log);
             Files.createSymbolicLink(log, file);

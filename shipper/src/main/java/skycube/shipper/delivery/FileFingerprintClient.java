@@ -2,14 +2,15 @@ package skycube.shipper.delivery;
 
 import com.github.luben.zstd.Zstd;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,7 +36,7 @@ public final class FileFingerprintClient {
     private final RetryingSender sender;
 
     /** The site lacked these marks when it was asked. */
-    private final Set<Long> unclaimed = new HashSet<>();
+    private final Set<Long> unclaimed = new TreeSet<>();
 
     private String askedSite = Batch.NO_SITE;
 
@@ -100,6 +101,10 @@ public final class FileFingerprintClient {
         return isKnown;
     }
 
+    public Set<Long> unclaimed() {
+        return Collections.unmodifiableSet(unclaimed);
+    }
+
     public boolean needsClaim(List<Long> marks) {
         return marks.stream().anyMatch(unclaimed::contains);
     }
@@ -107,19 +112,23 @@ public final class FileFingerprintClient {
     /**
      * Sets the marks that the site lacked when it was asked, and returns those that another shipper has set since. A repeated
      * request would meet its own mark, so each gets one try. If that fails, {@link #set} sees to the mark.
+     * All shippers claim in one order and stop at a loss, so that two do not each win a part and both give up.
      */
     public List<Long> claim(List<Long> marks) throws InterruptedException {
         String site = askedSite;
-        var left = new LinkedHashSet<>(marks);
+        var left = new TreeSet<>(marks);
         left.retainAll(unclaimed);
-        unclaimed.removeAll(left);
         var replies = new HashMap<Long, RetryingSender.Reply>();
-        while (!left.isEmpty()) {
+        while (!left.isEmpty() && replies.values().stream().noneMatch(reply -> reply.status() == 409)) {
             long first = left.removeFirst();
-            replies.put(first, sender.tryPost(request(first, ASK_AND_SET, site)));
-            replies.putAll(tryTogether(left, ASK_AND_SET, site));
+            RetryingSender.Reply toFirst = sender.tryPost(request(first, ASK_AND_SET, site));
+            replies.put(first, toFirst);
+            if (toFirst.status() != 409) {
+                replies.putAll(tryTogether(left, ASK_AND_SET, site));
+            }
             left.removeAll(replies.keySet());
         }
+        unclaimed.removeAll(replies.keySet());
         replies.values().removeIf(reply -> reply.status() != 409);
         return replies.keySet().stream().sorted().toList();
     }

@@ -44,8 +44,7 @@ public final class MissedSymlinkTargetFinder {
         // their times.
         List<Path> lastSeen = Stream.of(
                         targets.stream()
-                                .filter(target -> shapeOf(target.resolveSibling(now.getFileName()))
-                                        .equals(shapeOf(now)))
+                                .filter(target -> hasLikeFolders(target, now))
                                 .max(Comparator.comparingLong(
                                         path -> path.toFile().lastModified())),
                         targets.stream()
@@ -71,6 +70,15 @@ public final class MissedSymlinkTargetFinder {
         }
     }
 
+    /** One of them may differ in a word, such as a month. */
+    private static boolean hasLikeFolders(Path one, Path other) {
+        return one.getNameCount() == other.getNameCount()
+                && IntStream.range(0, one.getNameCount() - 1)
+                                .filter(depth -> !shapeOf(one.getName(depth)).equals(shapeOf(other.getName(depth))))
+                                .count()
+                        <= 1;
+    }
+
     private List<ListedFile> filesOfSameShape() throws IOException {
         List<Path> paths = List.of(requireNonNull(now.getRoot()));
         for (int depth = 0; depth < now.getNameCount(); depth++) {
@@ -80,7 +88,7 @@ public final class MissedSymlinkTargetFinder {
             for (Path folder : paths) {
                 if (before.startsWith(folder.resolve(name)) && now.startsWith(folder)) {
                     deeper.add(folder.resolve(name));
-                } else if (Files.isDirectory(folder)) {
+                } else if (Files.isDirectory(folder) && Files.isReadable(folder) && Files.isExecutable(folder)) {
                     FileOperations.list(folder).stream()
                             .filter(entry -> sharesEnds(
                                     shapeOf(requireNonNull(entry.getFileName())), shapeOf(earlier), shapeOf(name)))
@@ -145,7 +153,10 @@ public final class MissedSymlinkTargetFinder {
         boolean startsOver = hasOneShape && rising.isEmpty();
         boolean mayBeTarget = (startsOver && endedLater)
                 || (livedBetween && !between.isEmpty())
-                || (endedLater && livedBetween && leftMicros != Long.MIN_VALUE && hasSharedNumbers(file.path()));
+                || (endedLater
+                        && livedBetween
+                        && (leftMicros != Long.MIN_VALUE || rising.isEmpty())
+                        && hasSharedNumbers(file.path()));
         return (isNamedAlike || mayBeTarget)
                 && whenUnsure.decide(
                         "%s may have been a link to %s while the shipper was stopped".formatted(log, file.path()),
