@@ -282,6 +282,9 @@ paths:
       tags: [hub]
       summary: Check a definition and say what would run where, without adding it
       description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question, whose `now()` is `to`.
+      parameters:
+        - {name: query, in: query, description: It describes the standing query of this name as it was added. The body is ignored., schema: {type: string}}
+        - {$ref: "#/components/parameters/id"}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200":

@@ -26,10 +26,13 @@ export const shownQuery = () => byId('answer').hidden ? undefined : view?.query;
 
 export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
 
+/** So many sliding windows have begun after the one that ends next. */
+const overlapsOf = query => query ? millisOf(query.window) / millisOf(query.slide) - 1 : 0;
+
 /** @param chosen what the address or an alert has chosen of it */
 export function followQuery(query, now, chosen = {}) {
   const slide = millisOf(query.slide);
-  begin(query.name, query.sql, {query, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide),
+  begin(query.name, query.sql, {query, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS + overlapsOf(query) - 1) * slide),
     waiting: query.from > now ? `Its first window begins at ${moment(query.from)}.` : 'Waiting for the hub…'});
   updateCost(query);
 }
@@ -88,7 +91,8 @@ function load(selection) {
 async function keepLoaded(mine) {
   while (mine === view) {
     try {
-      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql, once: !mine.query, to: mine.question?.to});
+      mine.plan ??= await (mine.query ? call('POST', `/v1/explain?${new URLSearchParams({query: mine.query.name, id: mine.query.id})}`)
+        : call('POST', '/v1/explain', {sql: mine.sql, once: true, to: mine.question.to}));
       mine.keys = mine.plan.group_columns;
       if (mine !== view) return;
       mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);
@@ -160,7 +164,7 @@ const fetchWindow = (mine, answer, offset = 0) =>
 function keep(mine, answer) {
   if (!mine.answers.get(answer.window.start)?.final) mine.answers.set(answer.window.start, answer);
   const older = [...mine.answers.keys()].filter(start => start !== mine.pinned);
-  if (older.length > WINDOWS) mine.answers.delete(Math.min(...older));
+  if (older.length > WINDOWS + overlapsOf(mine.query)) mine.answers.delete(Math.min(...older));
   mine.trouble = undefined;
   redraw();
 }
@@ -193,6 +197,13 @@ async function turnPage(mine, shown, offset) {
 
 const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.start - b.window.start);
 
+/** They go up to the window that ends next. Those that overlap it have only a part of its records. */
+function windowsToDraw(mine) {
+  const all = windowsOf(mine);
+  const next = all.findIndex(answer => answer.window.end > all.at(-1).window.start);
+  return next < 0 ? all : all.slice(0, next + 1);
+}
+
 function choose(choices) {
   Object.assign(view, choices);
   remember();
@@ -218,7 +229,7 @@ function draw() {
   byId('paused').hidden = !hasSelectedText('answer');
   if (byId('answer').hidden || !byId('paused').hidden) return;
   if (isPressed('rows')) return redraw();
-  const windows = windowsOf(view);
+  const windows = windowsToDraw(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
   const shown = view.pinned ? view.answers.get(view.pinned) : windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
   const values = shown?.columns.filter(column =>

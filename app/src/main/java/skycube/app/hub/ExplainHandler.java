@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -16,15 +17,22 @@ import skycube.app.http.Problem;
 import skycube.app.topology.ConfigValueReader;
 import skycube.hub.model.QueryExplanation;
 import skycube.hub.model.QueryRequest;
+import skycube.outer.Lookups;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.RecordConditions;
 import skycube.outer.hub.StandingAnswerService;
+import skycube.sql.SqlException;
+import skycube.wire.QueryDefinition;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
 record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers queries) {
     void explain(HttpCall call) throws IOException, InterruptedException {
+        if (call.parameter("query") instanceof String name) {
+            explainStored(call, name);
+            return;
+        }
         ConfigValueReader body =
                 call.json(Stream.concat(Stream.of(QueryHandlers.KEYS), Stream.of("once", "from", "to", "timeout"))
                         .toArray(String[]::new));
@@ -43,13 +51,38 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                     prepared.cut(),
                     hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored()))));
         }
-        RecordConditions conditions = sql.oneTime(scope).conditionsOf(question);
+        call.reply(200, with(sql.oneTime(scope).conditionsOf(question), reply));
+    }
+
+    /** A standing query keeps the lookups that it was added with, so its text may mean something else by now. */
+    private void explainStored(HttpCall call, String name) throws IOException, InterruptedException {
+        ReaderScope scope = call.scope();
+        OptionalLong id = QueryHandlers.id(call);
+        QueryDefinition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
         call.reply(
-                200,
-                reply.put("where", conditions.where().orElse(null))
-                        .put("where_is_whole", conditions.isWhole())
-                        .putPOJO("dimensions", conditions.dimensions())
-                        .putPOJO("group_expressions", conditions.groupExpressions()));
+                200, with(conditionsOf(query, scope), json(scope, sql.standing().cutOf(query), Optional.empty())));
+    }
+
+    private RecordConditions conditionsOf(QueryDefinition query, ReaderScope scope) throws InterruptedException {
+        String text = query.sql().toLowerCase(Locale.ROOT);
+        boolean namesNewerLookup = sql.lookups().all().stream()
+                .map(Lookups.Version::upload)
+                .anyMatch(upload -> upload.createdAt() > query.createdAt() && text.contains(upload.name()));
+        var question = new OneTimeQuestion(query.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
+        try {
+            return namesNewerLookup
+                    ? RecordConditions.UNKNOWN
+                    : sql.oneTime(scope).conditionsOf(question);
+        } catch (SqlException _) {
+            return RecordConditions.UNKNOWN; // Its lookup has been deleted.
+        }
+    }
+
+    private static ObjectNode with(RecordConditions conditions, ObjectNode reply) {
+        return reply.put("where", conditions.where().orElse(null))
+                .put("where_is_whole", conditions.isWhole())
+                .putPOJO("dimensions", conditions.dimensions())
+                .putPOJO("group_expressions", conditions.groupExpressions());
     }
 
     /** The members for the whole query are those of its only part, or those of all its parts together. */

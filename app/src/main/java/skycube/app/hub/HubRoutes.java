@@ -65,7 +65,13 @@ final class HubRoutes {
                 .add("PUT", "/v1/queries/{name}", SCOPED, queries::put)
                 .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
-                .add("POST", "/v1/explain", SCOPED_QUESTION, new ExplainHandler(hubCaller, sql, queries)::explain)
+                .add(
+                        "POST",
+                        "/v1/explain",
+                        SCOPED_QUESTION,
+                        new ExplainHandler(hubCaller, sql, queries)::explain,
+                        "query",
+                        "id")
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)

@@ -3,7 +3,9 @@ package skycube.lab.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import org.junit.jupiter.api.Test;
+import skycube.lab.client.NodeHttpClient;
 
 /** The console's view of the records shows no part of an answer as the whole. */
 abstract class ConsoleRecordsChecks {
@@ -115,6 +117,52 @@ abstract class ConsoleRecordsChecks {
             browser.await("#alerts-stale[hidden]", "");
         } finally {
             assertThat(stage.run("query", "rm", "computed").exitCode()).isZero();
+        }
+    }
+
+    @Test
+    void aQueryIsShownAndTracedAfterItsLookupHasChanged() throws Exception {
+        NodeHttpClient hub = stage.hub("east");
+        changeLookup(hub, "PUT", "name\nplain.example\n");
+        String sql = "SELECT domain, count(*) AS n FROM requests WHERE domain IN (FROM watched) GROUP BY 1";
+        stage.run("query", "add", "listed", sql, "--window=5s", "--refresh=1s", "--json")
+                .json();
+        try {
+            for (String method : new String[] {"PUT", "DELETE"}) {
+                changeLookup(hub, method, "name\nother.example\n");
+                try (Browser browser = stage.console("listed")) {
+                    browser.await("#rows td", "plain.example");
+                    browser.press("#trace");
+                    browser.await("#breakdown td", "s0");
+                    browser.await("#unfiltered", "some of the query’s conditions");
+                }
+            }
+        } finally {
+            assertThat(stage.run("query", "rm", "listed").exitCode()).isZero();
+        }
+    }
+
+    private static void changeLookup(NodeHttpClient hub, String method, String csv) throws Exception {
+        var request = hub.request("/v1/lookups/watched").method(method, HttpRequest.BodyPublishers.ofString(csv));
+        assertThat(hub.send(request).status()).isBetween(200, 204);
+    }
+
+    @Test
+    void aQueryWithManySlidesIsShownByWholeWindows() throws Exception {
+        stage.run(
+                        "query",
+                        "add",
+                        "sliding",
+                        "SELECT count(*) AS n FROM requests",
+                        "--window=5m",
+                        "--slide=5s",
+                        "--since=-6m",
+                        "--json")
+                .json();
+        try (Browser browser = stage.console("sliding")) {
+            browser.await("#chart .final", "");
+        } finally {
+            assertThat(stage.run("query", "rm", "sliding").exitCode()).isZero();
         }
     }
 

@@ -16,6 +16,7 @@ import skycube.sql.RowLevelAccessFilter;
  */
 public record RecordConditions(
         Optional<String> where, boolean isWhole, Map<String, String> dimensions, Map<String, String> groupExpressions) {
+    public static final RecordConditions UNKNOWN = new RecordConditions(Optional.empty(), false, Map.of(), Map.of());
 
     /** @param plan of a text that the sites' dialect has whole */
     public static RecordConditions of(Plan plan) {
