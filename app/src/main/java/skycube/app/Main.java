@@ -57,6 +57,8 @@ public final class Main {
         var commandLine = new CommandLine(new Main());
         (named.isEmpty() ? all : named).forEach(each -> commandLine.addSubcommand(each.get()));
         return commandLine
+                .setExpandAtFiles(named.stream()
+                        .anyMatch(each -> Subcommand.WithArgumentFiles.class.isAssignableFrom(each.type())))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((problem, command, _) -> {
                     if (problem instanceof CommandFailure failure) {

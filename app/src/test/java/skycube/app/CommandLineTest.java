@@ -65,6 +65,15 @@ class CommandLineTest {
     }
 
     @Test
+    void anArgumentThatBeginsWithAnAtSignStaysText() {
+        String[] arguments = {"sql", "--search", "@@babel", "SELECT 1"};
+
+        var parsed = Main.commandLine(arguments).parseArgs(arguments);
+
+        assertThat(parsed.subcommand().matchedOptionValue("--search", "")).isEqualTo("@@babel");
+    }
+
+    @Test
     void argumentsFileNamesAndOutputAreUtf8() throws Exception {
         replies.put("/v1/sql", ANSWER);
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +68,7 @@ final class AnswerText {
         JsonNode sites = answer.path("sites");
         String lacks = names("; MISSING: ", answer.path("missing"))
                 + names("; written off: ", answer.path("written_off"))
-                + marks(sites);
+                + marks(answer);
         if (answer.path("revision").asText().equals(OuterSqlRunner.REVISION_WITHOUT_RECORDS)) {
             return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked" + lacks;
         }
@@ -88,20 +89,25 @@ final class AnswerText {
                 + lacks;
     }
 
-    /** Whether a site was written off, has lost data or had silent producers, so that even a final answer may lack records. */
+    /** Whether a site was written off, has lost data, had silent producers or did not yet keep a column, so that even a final answer may lack records. */
     static boolean mayLackRecords(JsonNode answer) {
-        return !answer.path("written_off").isEmpty()
-                || !marks(answer.get("sites")).isEmpty();
+        return !answer.path("written_off").isEmpty() || !marks(answer).isEmpty();
     }
 
-    private static String marks(JsonNode sites) {
-        return sitesWith("data_loss", "; LOST DATA: ", sites)
-                + sitesWith("silent_producers", "; SILENT PRODUCERS at ", sites);
+    private static String marks(JsonNode answer) {
+        JsonNode sites = answer.path("sites");
+        long start = answer.at("/window/start").asLong();
+        return sitesWith(site -> site.has("data_loss"), "; LOST DATA: ", sites)
+                + sitesWith(site -> site.has("silent_producers"), "; SILENT PRODUCERS at ", sites)
+                + sitesWith(
+                        site -> site.path("kept_from").valueStream().anyMatch(time -> time.asLong() > start),
+                        "; COLUMN ADDED LATER at ",
+                        sites);
     }
 
-    private static String sitesWith(String mark, String label, JsonNode sites) {
+    private static String sitesWith(Predicate<JsonNode> mark, String label, JsonNode sites) {
         String names = sites.propertyStream()
-                .filter(site -> site.getValue().has(mark))
+                .filter(site -> mark.test(site.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
         return names.isEmpty() ? "" : label + names;

@@ -113,7 +113,7 @@ final class ClusterOptions {
         String token = Optional.ofNullable(tokenFile)
                 .map(TokenFile::tokenIn)
                 .or(() -> Optional.ofNullable(System.getenv("SKYCUBE_TOKEN")))
-                .or(() -> secrets.map(known -> SecretsFolder.read(known.operatorToken())))
+                .or(() -> secrets.map(known -> TokenFile.tokenIn(known.operatorToken())))
                 .orElseThrow(() ->
                         new CommandFailure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));
         var tls = Optional.ofNullable(authority)

@@ -102,12 +102,17 @@ public record SecretsFolder(Path folder) {
 
     public static String read(Path file) {
         try {
-            return Files.readString(file).strip();
+            return textOf(file);
         } catch (NoSuchFileException _) {
             throw new CommandFailure(file + " is missing; run `skycube init`, or copy it from where that was run");
         } catch (IOException e) {
             throw new CommandFailure("cannot read " + file + ": " + e);
         }
+    }
+
+    /** Some editors begin a file with a byte order mark. */
+    static String textOf(Path file) throws IOException {
+        return Files.readString(file).replace("\uFEFF", "").strip();
     }
 
     public static void write(Path file, String text) {

@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import skycube.app.CommandFailure;
 import skycube.app.security.TokenGrant.Role;
 import skycube.app.topology.ConfigValueReader;
 import skycube.outer.Quota;
@@ -25,7 +25,7 @@ public record TokenFile(String token, TokenGrant grant) {
     /** A file that is missing, cut short or not understood lets nobody in. */
     static Optional<TokenFile> read(Path file, TokenGrant usual) {
         try {
-            String text = Files.readString(file).strip();
+            String text = SecretsFolder.textOf(file);
             TokenFile read =
                     text.startsWith("{") ? parse(JSON.readTree(text), usual.name()) : new TokenFile(text, usual);
             return Optional.of(read).filter(_ -> read.token.length() >= MIN_LENGTH);
@@ -46,9 +46,13 @@ public record TokenFile(String token, TokenGrant grant) {
 
     /** For a client, which may have been given either form. */
     public static String tokenIn(Path file) {
-        return read(file, TokenGrant.unlimited("", Role.WRITE))
+        String token = read(file, TokenGrant.unlimited("", Role.WRITE))
                 .map(TokenFile::token)
                 .orElseGet(() -> SecretsFolder.read(file));
+        if (!token.matches("\\p{Print}*")) {
+            throw new CommandFailure(file + " must hold one token, in ASCII and on one line");
+        }
+        return token;
     }
 
     public static ObjectNode describe(TokenGrant grant) {

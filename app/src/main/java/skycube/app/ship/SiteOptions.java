@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
+import skycube.app.security.TokenFile;
 import skycube.shipper.delivery.IngestToken;
 import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.delivery.SiteClient;
@@ -42,7 +42,7 @@ final class SiteOptions {
 
     /** @param waitsForAnother see {@link IngestToken} */
     IngestToken token(boolean waitsForAnother) {
-        return new IngestToken(() -> SecretsFolder.read(requireNonNull(tokenFile)), waitsForAnother);
+        return new IngestToken(() -> TokenFile.tokenIn(requireNonNull(tokenFile)), waitsForAnother);
     }
 
     /** Gives a function that makes a sender to some nodes. All its senders share their connections. */

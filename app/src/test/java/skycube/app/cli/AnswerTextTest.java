@@ -17,6 +17,17 @@ class AnswerTextTest {
     }
 
     @Test
+    void aWindowThatBeganBeforeASiteKeptAColumnMayLackRecords() throws IOException {
+        var answer = Json.MAPPER.readTree("""
+                {"final": true, "window": {"start": 60000, "end": 120000}, "sites": {
+                 "ams": {"complete": true, "kept_from": {"country": 60000}},
+                 "fra": {"complete": true, "kept_from": {"pop": 1, "country": 60001}}}}""");
+
+        assertThat(AnswerText.mayLackRecords(answer)).isTrue();
+        assertThat(AnswerText.headline(answer)).endsWith("2 complete; COLUMN ADDED LATER at fra");
+    }
+
+    @Test
     void aTableRoundsFractionsAndKeepsEveryDigitOfAWholePart() throws IOException {
         String table = AnswerText.of(Json.MAPPER.readTree("""
                 {"window": {"start": 0, "end": 5000}, "final": false, "exact": false, "sites": {}, "columns": ["kb"],

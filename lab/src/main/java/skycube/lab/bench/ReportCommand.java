@@ -16,7 +16,7 @@ import skycube.lab.client.Folders;
         name = "report",
         description =
                 "Lab: finish the audit of a run across machines from their gathered files, and print its figures.")
-public final class ReportCommand implements Subcommand, Callable<Integer> {
+public final class ReportCommand implements Subcommand.WithArgumentFiles, Callable<Integer> {
     @Mixin
     private MultiMachineOptions run = new MultiMachineOptions();
 

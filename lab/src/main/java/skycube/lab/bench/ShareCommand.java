@@ -26,7 +26,7 @@ import skycube.lab.cluster.NodeLaunchSettings;
                     + " traffic, faults and meters, and then the first step of the audit.",
             "It writes findings.json when its files are complete. Its nodes go on until it is stopped."
         })
-public final class ShareCommand implements Subcommand, Callable<Integer> {
+public final class ShareCommand implements Subcommand.WithArgumentFiles, Callable<Integer> {
     /** The audit is heavy, so sites hold it back for as long as the last windows may take to become final. */
     private static final long QUIET_MILLIS = 30_000;
 
