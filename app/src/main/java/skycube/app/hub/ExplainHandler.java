@@ -23,7 +23,7 @@ import skycube.outer.ReaderScope;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.RecordConditions;
 import skycube.outer.hub.StandingAnswerService;
-import skycube.sql.SqlException;
+import skycube.outer.tree.UnsupportedQueryException;
 import skycube.wire.QueryDefinition;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
@@ -73,7 +73,7 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
             return namesNewerLookup
                     ? RecordConditions.UNKNOWN
                     : sql.oneTime(scope).conditionsOf(question);
-        } catch (SqlException _) {
+        } catch (UnsupportedQueryException _) {
             return RecordConditions.UNKNOWN; // Its lookup has been deleted.
         }
     }
