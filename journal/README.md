@@ -541,3 +541,32 @@ Older entries use [older names of classes](class-names.md).
 - [tabs-empty-last-field](tabs-empty-last-field.md): a line whose last field was empty was rejected.
 - [two-shippers-start-together](two-shippers-start-together.md): two shippers that started together both sent a log.
 - [write-off-gives-up-too-much](write-off-gives-up-too-much.md): a write-off made windows 410 that could have had no final.
+- [advice-about-certificates](advice-about-certificates.md): two messages about certificates gave bad advice.
+- [cli-expands-at-sign](cli-expands-at-sign.md): an argument with an at sign was replaced by a file.
+- [cli-hides-added-column](cli-hides-added-column.md): the command line did not say that a column was added later.
+- [console-needs-current-lookup](console-needs-current-lookup.md): the console read a standing query with today's lookup.
+- [console-shows-no-whole-window](console-shows-no-whole-window.md): the console showed no whole window of a query with many slides.
+- [cut-off-site-expires-needed](cut-off-site-expires-needed.md): a site that heard no hub expired records that a query needed.
+- [equal-rows-one-alert](equal-rows-one-alert.md): rows with equal labels made one alert.
+- [filter-windows-lost-at-upgrade](filter-windows-lost-at-upgrade.md): open windows with a FILTER were 503 after the upgrade from 0.1.0.
+- [format-file-drops-column](format-file-drops-column.md): a slip in a format file made a column null in every record.
+- [hub-behind-revives-page](hub-behind-revives-page.md): a hub that was behind revived a page.
+- [limits-without-shares](limits-without-shares.md): five limits had no share for each token.
+- [merging-holds-up-reports](merging-holds-up-reports.md): merging small groups held up every report of a site.
+- [old-format-snapshot-books-behind-final](old-format-snapshot-books-behind-final.md): a snapshot from before the release was confirmed booked records behind a final.
+- [optional-columns-admit-any-line](optional-columns-admit-any-line.md): optional columns let any line with a time count as a request.
+- [orders-that-were-lost](orders-that-were-lost.md): orders of joins, rows and texts that were lost.
+- [panes-take-the-reserve](panes-take-the-reserve.md): retained totals could take a disk's last byte.
+- [percentile-rule-slows-reports](percentile-rule-slows-reports.md): a percentile rule made a flooded site's reports late.
+- [port-casts-and-rows](port-casts-and-rows.md): casts at the PostgreSQL port rounded, and rows of parameters were refused.
+- [power-cut-rejects-late-lines](power-cut-rejects-late-lines.md): after a plain power cut, a site rejected late lines for good.
+- [record-column-in-subquery-from](record-column-in-subquery-from.md): a record's column in a subquery's FROM clause was not bound.
+- [region-beside-applied-until](region-beside-applied-until.md): a hub's restart does not go back to a region beside an applied `until`.
+- [reports-wait-for-loads](reports-wait-for-loads.md): a new leader's reports waited for a flood's windows to load.
+- [rules-that-waited](rules-that-waited.md): more rules that paged late.
+- [scaled-group-is-no-label](scaled-group-is-no-label.md): a group that was scaled was no group column.
+- [skip-pattern-misses-non-ascii](skip-pattern-misses-non-ascii.md): a pattern with a letter beyond ASCII never matched.
+- [slow-refresh-cut-way-up](slow-refresh-cut-way-up.md): a slowly refreshed query was late when its site could no longer send.
+- [time-limit-runs](time-limit-runs.md): runs against the time limits.
+- [token-file-with-bom](token-file-with-bom.md): a token's file with a byte order mark put the token into a stack trace.
+- [unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md): a record file that could not be read was never repaired.
