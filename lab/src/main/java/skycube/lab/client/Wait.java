@@ -32,6 +32,7 @@ public final class Wait {
                 if (condition.holds()) {
                     return;
                 }
+                lastFailure = null;
             } catch (IOException failure) {
                 lastFailure = failure;
             }

@@ -47,7 +47,7 @@ class RestoredSiteTest {
             Wait.until("the site to refuse it", PATIENCE, () -> {
                 NodeHttpClient.Reply reply = post(site, inFinalWindow);
                 assertThat(reply.status()).isNotEqualTo(200);
-                return reply.body().path("detail").asText().contains("until a hub has checked its log");
+                return reply.body().path("detail").asText().contains("until both hubs have checked its log");
             });
             assertThat(awaitReceipt(site, System.currentTimeMillis())
                             .body()
