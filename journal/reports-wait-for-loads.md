@@ -23,3 +23,9 @@ The window is reported with those bounds and no groups. Its groups follow when t
 **Tests.** `SlowLoadTest`, `EncodedTotalsTest`, and `BusyCubeTest.aLargeLoadOffersBoundsOnWhatItWillBringAndOnNothingLater`.
 We also ran 100 seeds on a build in which every load took up to 8 s. No bound was false and no final wrong. One seed had a wide answer, and in one a polling client waited too long.
 On real processes the stalest answer was then 13.5 s old, which is the hub's longest hold. [All runs](time-limit-runs.md).
+
+## With a held seal
+
+The same run with a held seal was 28 s stale, half a minute after the change of leader. Its loads took longer, and when one ended, the uplink merged all that had come meanwhile in one turn.
+Two such turns took over 10 s each. That build also had [a slower spill](damaged-spill-changes-final.md#a-check-of-every-read-was-built-and-undone).
+Those increments are now deferred like any others. Test: `SlowLoadTest.aFloodThatCameDuringTheLoadIsMergedOnlyWhenThereIsNothingToSend`.

@@ -263,7 +263,9 @@ final class WindowOutbox {
 
     /** Takes over the groups that another outbox has loaded or borrowed, without copying what may be millions. It has sent none of its present ones. */
     void adopt(WindowOutbox loaded) {
-        loaded.withholding.addAll(withholding);
+        // The increments of a long load would hold up all reports for seconds.
+        boolean mergesAtOnce = !isReportedBeforeLoad() || memoryBytes() < LEAST_DEFERRING_BYTES;
+        loaded.withholding.addAll(withholding, () -> mergesAtOnce);
         withholding = loaded.withholding;
         thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);

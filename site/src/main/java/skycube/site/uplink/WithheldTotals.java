@@ -229,14 +229,15 @@ final class WithheldTotals {
     }
 
     /** Adds all that the other withholds. The other must not be used afterwards. */
-    void addAll(WithheldTotals other) {
-        if (other.summary == null) {
-            other.releaseAll();
-            add(new SharedTotalsDelta(other.unsent.partial(), shape), false);
+    void addAll(WithheldTotals other, BooleanSupplier hasTime) {
+        if (summary == null && other.summary == null) {
+            add(new SharedTotalsDelta(other.unsent, shape), false, hasTime);
+            other.lots().forEach(lot -> deferred.add(lot.table(), lot.rows()));
+            mergeDeferred(false, hasTime);
             return;
         }
         summarize();
-        if (other.summary.bounds() instanceof Withheld bounds) {
+        if (other.quickBounds() instanceof Withheld bounds) {
             addToSummary(bounds);
         }
     }

@@ -42,6 +42,7 @@ final class SlowLoadTest {
     private final Map<Span, CompletableFuture<PartialTotals>> loads = new TreeMap<>();
     private long time;
     private long frame;
+    private int floodGroups;
     private final FrameScheduler scheduler = new FrameScheduler(
             FeedParts.of(new SlowCube(), FrameCodec.STANDARD, Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
             now());
@@ -72,7 +73,21 @@ final class SlowLoadTest {
     }
 
     @Test
-    void soIsOneThatEndedBetweenTwoLeaders() {
+    void aFloodThatCameDuringTheLoadIsMergedOnlyWhenThereIsNothingToSend() {
+        floodGroups = 250_000;
+        runUntil(6_000);
+
+        requireNonNull(loads.get(OPEN)).complete(records(1));
+        runUntil(6_050);
+        assertThat(requireNonNull(statusOf(OPEN).withheld()).pressed()).isTrue();
+
+        runUntil(6_500);
+        assertThat(requireNonNull(statusOf(OPEN).withheld()).pressed()).isFalse();
+        assertThat(withheldRecords(OPEN)).isEqualTo(floodGroups + 2);
+    }
+
+    @Test
+    void aWindowIsAlsoReportedByBoundsIfItEndedBetweenTwoLeaders() {
         var ask = new Ask(VIEW.id(), ENDED, true, List.of(), List.of(), List.of());
         scheduler.onOrders(new Orders(FrameChainId.NONE, frame, List.of(), List.of(ask)), now());
         runUntil(4_000);
@@ -125,7 +140,7 @@ final class SlowLoadTest {
         return totals;
     }
 
-    /** Each cut brings one record. */
+    /** Each cut brings one record, and those of the flood. */
     private final class SlowCube extends SealedCube {
         SlowCube() {
             super(Map.of());
@@ -133,7 +148,11 @@ final class SlowLoadTest {
 
         @Override
         public Cut cut() {
-            return new Cut(time, SEALED, Map.of(VIEW.id(), new TreeMap<>(Map.of(SEALED, records(1)))));
+            PartialTotals increment = records(1);
+            for (int group = 0; group < floodGroups; group++) {
+                increment.groups().set(increment.groups().row(new GroupKeyBuilder().text(group + ".example.com")), 0, 1);
+            }
+            return new Cut(time, SEALED, Map.of(VIEW.id(), new TreeMap<>(Map.of(SEALED, increment))));
         }
 
         @Override

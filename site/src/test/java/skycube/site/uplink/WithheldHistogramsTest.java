@@ -53,7 +53,7 @@ final class WithheldHistogramsTest {
                 note(loaded, oracle);
                 var other = new WithheldTotals(SHAPE, new Coarsener(Schema.CDN, List.of()));
                 other.beginWith(new IndexedPartial(loaded, SHAPE));
-                withholding.addAll(other);
+                withholding.addAll(other, () -> true);
             } else if (random.nextBoolean()) {
                 add(increment(random), random.nextBoolean());
             } else {

@@ -100,6 +100,25 @@ final class WithheldTotalsTest {
         assertBoundsHold(false);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfTheyAreTakenOverFromAnother(boolean hasTime) {
+        var random = new SplittableRandom(1);
+        var other = new WithheldTotals(SHAPE, new Coarsener(Schema.CDN, List.of()));
+        for (boolean isMerged : List.of(true, true, false)) {
+            add(increment(random), random);
+            PartialTotals more = increment(random);
+            other.add(new SharedTotalsDelta(more, SHAPE), true, () -> isMerged);
+            oracle.addAll(more.groups());
+        }
+
+        withholding.addAll(other, () -> hasTime);
+
+        assertBoundsHold(false);
+        takeSome(random);
+        assertBoundsHold(false);
+    }
+
     @Test
     void theCapOnAFloodsNamesStaysAtOneRecordHoweverManyIncrementsBringThem() {
         for (int refresh = 0; refresh < 130; refresh++) {
