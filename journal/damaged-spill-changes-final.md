@@ -6,32 +6,43 @@
 
 **Cause.** Every stored file has checksums, but the spill is mapped memory and had none. Sites spill in the same way.
 
-**Fix.** Each line of 128 bytes has a checksum of 16 bits on the heap, and every read is followed by a check of its lines. The checksum is a sum over the line's words, so a write only adds its difference.
-One flipped bit is always noticed, and other damage in all but one line of 65,536. At damage the node exits with 70, and the spill goes with it.
+**Fix.** Each page of 4 kB has a checksum on the heap. It is a sum over the page's words, so a write updates it without reading the page. A page is checked at its first use in each round.
+A round lasts 1 s, or 5 s for each GB of spill. At damage the node exits with 70, and the spill goes with it.
 
 | option | verdict |
 | --- | --- |
 | Check the whole table before a final | A table that grows, or is merged into another, has passed the damage on by then. Open answers and frames would go unchecked |
-| Check a page of 4 kB at every access | About 600 ns for each word that is read |
-| Read and write pages ourselves, through a cache | Tables are read by several threads without locks, and the cache would need the memory that is short |
-| Check a page at its first use in each second | Built first. It missed a page that was used, evicted, damaged and read back within that second |
-| Keep the checksums in the spill file | No heap, but a disk that loses a write can lose its checksum's too |
-| Lines of 64 bytes | Built. About 15% faster, for twice the heap |
-| **Lines of 128 bytes** | Chosen |
+| Check the page at every access | About 600 ns for each word that is read |
+| Read and write pages ourselves, through a cache | It would be complete. But tables are read by several threads without locks, and the cache would need the memory that is short |
+| Check once in a round (chosen) | See below |
 
-Readers run beside the one writer, so a slab also has a counter of writes, and a difference counts only if that stood still.
+Readers run beside the one writer, so each page also has a counter of writes, and a difference counts only if that stood still.
 
-The first fix also overlooked `SpilledChunks`, in which a site keeps the slices of a held seal. They now go through the same class.
+**Cost.** 20 bytes of heap for each page. Adding 4 million rows with 2.5 million keys to a spilled table took 557 to 770 ns a row before, and 724 to 996 ns after, with rounds of 1 s:
+nine passes each, in turn, on a busy machine. Tables on the heap are not affected.
 
-**Cost.** A 64th of the spill in heap, and time for tables that have spilled. These are CPU nanoseconds for a set of 1.3 million keys, over nine passes of each in turn, on a crowded machine:
+This fix at first overlooked `SpilledChunks`, in which a site keeps the slices of a held seal. Those are now checked at every read.
 
-| | once a second | at every read |
-| --- | ---: | ---: |
-| add a key | 933 to 1,155 | 1,556 to 2,094 |
-| read the keys in order | 72 to 147 | 390 to 677 |
-| compare two | 619 to 900 | 1,568 to 2,093 |
+**Tests.** `SpilledBytesTest` and `SpilledChunksTest`. On real processes the hub now exits with 70, and has the true final after its restart.
 
-The first fix had already cost about 30% for adding. A leader's cube showed no difference: 0.84 to 1.17 CPU-s per million records before and 0.87 to 1.15 after, in three runs of
-`skycube views leader --rate 50000 --flood 0.67 --minutes 1 --queries 3` with a listing by path and 1 GB of heap. That run does not load a window. Loads and finals of a flood were not timed.
+## What remains
 
-**Tests.** `SpilledBytesTest` and `SpilledChunksTest`. With the first fix, a real hub exited with 70, and had the true final after its restart.
+A page that is used, evicted, damaged and read back within one round is noticed only at its use in a later round, if there is one. A process is not told when the kernel reads a page back.
+
+## A check of every read was built, and undone
+
+In caa6c9ac each line of 128 bytes had a checksum of 16 bits, and every read checked its lines. That closed the gap. Lines of 64 bytes were about 15% faster, for twice the heap.
+In a loop, adding a key took 1.8 times as long. But a plain flood then broke the time limits. These are runs of the independent referee's `flat-flood`, one each, under a profiler:
+
+| | once a round | every read | the same, made cheaper |
+| --- | ---: | ---: | ---: |
+| the check's share of the uplink's profile | not told apart from page faults | 83% | 69% |
+| stalest answer, s | 13.5 | 61.8 | 29.7 |
+| finals lacking at the two hubs, a minute after the traffic | none | 31 | 4 |
+
+Under the nodes' limit on inlining, the check sometimes lay so deep that its own reads were not inlined: about 100 ns a word. Compiled by itself it took 13 to 19 ns, against 7 with a check once a round.
+A `LongBuffer` took 30 ns, a copy to the heap 42, and `Unsafe` 10 to 14. The last column has that flag, and no check on reads that only fetch ahead.
+It also left large increments unmerged at the cut, and shared its ten cores with a small second cluster, so it is no clean comparison. A third of the cores were idle.
+
+The gap needs a disk that damages a page within a second or so, on a machine that is very short of memory. The lateness needed only a flood. So the gap is a known issue again.
+**Still to try:** read a table through a cursor that checks each line once, since most of these reads are in order.

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import skycube.cube.SpillFiles;
-import skycube.cube.SpilledBytes;
 
 /**
  * Triggers garbage collections, so that unused slabs give back their room on the disk. They are old objects, which a
@@ -26,7 +25,7 @@ public final class SpillGcTrigger {
     public static SpillFiles start(Path data, LongSupplier spareBytes) throws IOException {
         var spill = new SpillFiles(Files.createDirectories(data.resolve("spill")), spareBytes, SpillGcTrigger::collect);
         spill.install();
-        SpilledBytes.onDamage(Halt::because); // The spill ends with the process.
+        SpillDamageGuard.start(spill);
         Thread.ofPlatform().name("spill").daemon().start(() -> {
             for (long check = 1; ; check++) {
                 LockSupport.parkNanos(CHECK_INTERVAL.toNanos());

@@ -3,6 +3,7 @@ package skycube.cube;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -56,7 +57,7 @@ public final class Slab {
     }
 
     byte byteAt(long at) {
-        return heap != null ? heap[(int) at] : spilled.byteAt(at);
+        return heap != null ? heap[(int) at] : spilled.checked(at, at + 1).get(ValueLayout.JAVA_BYTE, at);
     }
 
     void setWord(long index, long value) {
@@ -81,7 +82,7 @@ public final class Slab {
         if (heap != null) {
             System.arraycopy(source, from, heap, (int) at, length);
         } else {
-            spilled.write(at, source, from, length);
+            spilled.write(at, MemorySegment.ofArray(source), from, length);
         }
     }
 
@@ -89,7 +90,7 @@ public final class Slab {
         if (heap != null) {
             System.arraycopy(heap, (int) at, target, from, length);
         } else {
-            spilled.read(at, target, from, length);
+            MemorySegment.copy(spilled.checked(at, at + length), ValueLayout.JAVA_BYTE, at, target, from, length);
         }
     }
 
@@ -97,7 +98,8 @@ public final class Slab {
         if (heap != null) {
             return Arrays.equals(heap, (int) at, (int) at + length, other, from, from + length);
         }
-        return spilled.matches(at, other, from, length);
+        MemorySegment segment = spilled.checked(at, at + length);
+        return MemorySegment.mismatch(segment, at, at + length, MemorySegment.ofArray(other), from, from + length) < 0;
     }
 
     /** Compares two ranges as unsigned bytes. */
@@ -105,7 +107,13 @@ public final class Slab {
         if (heap != null) {
             return Arrays.compareUnsigned(heap, (int) from, (int) to, heap, (int) otherFrom, (int) otherTo);
         }
-        return spilled.compare(from, to, otherFrom, otherTo);
+        MemorySegment segment = spilled.checked(from, to);
+        long at = MemorySegment.mismatch(segment, from, to, spilled.checked(otherFrom, otherTo), otherFrom, otherTo);
+        if (at < 0 || from + at == to || otherFrom + at == otherTo) {
+            return Long.compare(to - from, otherTo - otherFrom);
+        }
+        return Byte.compareUnsigned(
+                segment.get(ValueLayout.JAVA_BYTE, from + at), segment.get(ValueLayout.JAVA_BYTE, otherFrom + at));
     }
 
     /** Null if it has spilled. */
@@ -130,7 +138,7 @@ public final class Slab {
         } else if (larger.heap != null) {
             read(0, larger.heap, 0, (int) size());
         } else {
-            spilled.copyTo(larger.spilled);
+            larger.spilled.write(0, spilled.checked(0, size()), 0, size());
         }
         return larger;
     }

@@ -2,45 +2,54 @@ package skycube.cube;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Mapped bytes of the {@link SpillFiles}, with a checksum of 16 bits on the heap for each <em>line</em> of 128 bytes. The operating system
- * writes such bytes to the disk and reads them back without a sign, so damage to the disk would otherwise change keys and totals.
+ * The mapped bytes of a {@link Slab} that has spilled, with a checksum on the heap for each page. The operating system writes such pages
+ * to the disk and reads them back without a sign, so damage to the disk would otherwise change keys and totals.
  *
- * <p>Every read is followed by a check of its lines. A write only adds its own difference to the checksum, so damage beside or under it
- * is still found by the next read. One thread may write at a time, while others read.
+ * <p>Each write updates its page's checksum, which is a sum over the page's words. A page is checked when it is first used in each
+ * {@linkplain #beginRound round}. One thread may write at a time, while others read.
  */
 public final class SpilledBytes {
-    private static final int LINE_BITS = 7;
-    private static final int LINE_WORDS = 1 << (LINE_BITS - 3);
+    private static final int PAGE_BITS = 12;
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
+    private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final AtomicInteger ROUND = new AtomicInteger();
     private static volatile Consumer<CorruptException> damageListener = _ -> {};
 
     private final MemorySegment segment;
-    private final short[] checksums;
-
-    /** It is odd during a write. */
-    private final AtomicLong writes = new AtomicLong();
+    /** By page, the round in which it was last checked. */
+    private final int[] checkedIn;
+    /** Two for each page: its checksum, and a counter that is odd while the page is being written. */
+    private final long[] states;
 
     /** @param zeroed mapped bytes that are all 0 */
     public SpilledBytes(MemorySegment zeroed) {
         segment = zeroed;
-        checksums = new short[lineOf(zeroed.byteSize()) + 1];
+        checkedIn = new int[pageOf(zeroed.byteSize()) + 1];
+        states = new long[2 * checkedIn.length];
+        Arrays.fill(checkedIn, ROUND.get());
     }
 
     /** @param mapped bytes that equal the original. They are not read, so their pages stay out of memory. */
     SpilledBytes(MemorySegment mapped, MemorySegment original) {
         this(mapped);
-        for (int line = 0; line < checksums.length; line++) {
-            checksums[line] = checksumOfLine(original, line);
+        for (int page = 0; page < checkedIn.length; page++) {
+            states[2 * page] = checksum(original, startOf(page), startOf(page + 1));
         }
     }
 
-    /** The listener is told of damage before the exception is thrown. */
+    /** Has every page of the process checked again before its next use. Call it more often than a page can go to the disk and back. */
+    public static void beginRound() {
+        ROUND.incrementAndGet();
+    }
+
+    /** The listener is told of a damaged page before the exception is thrown. */
     public static void onDamage(Consumer<CorruptException> listener) {
         damageListener = listener;
     }
@@ -50,149 +59,90 @@ public final class SpilledBytes {
     }
 
     public long heapBytes() {
-        return (long) checksums.length * Short.BYTES;
+        return (long) checkedIn.length * (Integer.BYTES + 2 * Long.BYTES);
     }
 
-    public long word(long index) {
-        long word = segment.getAtIndex(WORD, index);
-        check(lineOf(index << 3));
-        return word;
+    /** All the bytes, of which the caller may read that range. */
+    MemorySegment checked(long from, long to) {
+        for (int page = pageOf(from); startOf(page) < to; page++) {
+            check(page);
+        }
+        return segment;
     }
 
-    byte byteAt(long at) {
-        byte found = segment.get(ValueLayout.JAVA_BYTE, at);
-        check(lineOf(at));
-        return found;
+    /** A copy of that range, whose pages are checked afterwards even if they have been in this round. It suits few and large reads. */
+    public byte[] checkedCopy(long from, long to) {
+        byte[] copy = segment.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
+        for (int page = pageOf(from); startOf(page) < to; page++) {
+            checkAnew(page);
+        }
+        return copy;
     }
 
-    public void read(long at, byte[] target, int from, int length) {
-        MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, at, target, from, length);
-        check(at, at + length);
-    }
-
-    boolean matches(long at, byte[] other, int from, int length) {
-        long differsAt =
-                MemorySegment.mismatch(segment, at, at + length, MemorySegment.ofArray(other), from, from + length);
-        check(at, at + length);
-        return differsAt < 0;
-    }
-
-    /** Compares two ranges as unsigned bytes. */
-    int compare(long from, long to, long otherFrom, long otherTo) {
-        long at = MemorySegment.mismatch(segment, from, to, segment, otherFrom, otherTo);
-        int order = at < 0 || from + at == to || otherFrom + at == otherTo
-                ? Long.compare(to - from, otherTo - otherFrom)
-                : Byte.compareUnsigned(
-                        segment.get(ValueLayout.JAVA_BYTE, from + at),
-                        segment.get(ValueLayout.JAVA_BYTE, otherFrom + at));
-        check(from, to);
-        check(otherFrom, otherTo);
-        return order;
+    long word(long index) {
+        check(pageOf(index << 3));
+        return segment.getAtIndex(WORD, index);
     }
 
     public void setWord(long index, long value) {
+        int page = pageOf(index << 3);
+        beginWrite(page);
         long before = segment.getAtIndex(WORD, index);
-        beginWrite();
         segment.setAtIndex(WORD, index, value);
-        endWrite(lineOf(index << 3), term(index, value) - term(index, before));
+        endWrite(page, term(index, value) - term(index, before));
     }
 
-    public void write(long at, byte[] source, int from, int length) {
-        write(at, MemorySegment.ofArray(source), from, length);
-    }
-
-    /** Copies all bytes to the start of the target. */
-    void copyTo(SpilledBytes target) {
-        target.write(0, segment, 0, size());
-        check(0, size());
-    }
-
-    /** The new checksums are summed from the mapping, so that is compared with the source afterwards. */
-    private void write(long at, MemorySegment source, long from, long length) {
-        // A write that threw half way would leave the readers waiting for its end.
-        Objects.checkFromIndexSize(at, length, size());
-        Objects.checkFromIndexSize(from, length, source.byteSize());
+    public void write(long at, MemorySegment source, long from, long length) {
         for (long start = at, end; start < at + length; start = end) {
-            int line = lineOf(start);
-            end = Math.min(at + length, startOf(line + 1));
-            beginWrite();
-            int before = checksum(segment, start, end);
+            int page = pageOf(start);
+            end = Math.min(at + length, startOf(page + 1));
+            beginWrite(page);
+            long before = checksum(segment, start, end);
             MemorySegment.copy(source, from + start - at, segment, start, end - start);
-            endWrite(line, checksum(segment, start, end) - before);
-        }
-        if (MemorySegment.mismatch(segment, at, at + length, source, from, from + length) >= 0) {
-            throw damage(at, "the bytes that were just written");
+            endWrite(page, checksum(segment, start, end) - before);
         }
     }
 
-    private void beginWrite() {
-        writes.setOpaque(writes.getPlain() | 1);
+    private void beginWrite(int page) {
+        check(page);
+        LONGS.setOpaque(states, 2 * page + 1, states[2 * page + 1] | 1);
         VarHandle.storeStoreFence();
     }
 
-    private void endWrite(int line, int change) {
-        checksums[line] = (short) (checksums[line] + change);
-        writes.setRelease(writes.getPlain() + 1);
+    private void endWrite(int page, long change) {
+        states[2 * page] += change;
+        LONGS.setRelease(states, 2 * page + 1, states[2 * page + 1] + 1);
     }
 
-    private void check(long from, long to) {
-        for (int line = lineOf(from); startOf(line) < to; line++) {
-            check(line);
+    private void check(int page) {
+        if (checkedIn[page] != ROUND.getOpaque()) {
+            checkAnew(page);
         }
     }
 
-    private void check(int line) {
-        if (checksumOfLine(segment, line) != checksums[line]) {
-            checkBetweenWrites(line);
+    /** A difference proves nothing if another thread has written meanwhile. That thread has then checked the page itself. */
+    private void checkAnew(int page) {
+        int round = ROUND.get();
+        long writes = (long) LONGS.getAcquire(states, 2 * page + 1);
+        long expected = states[2 * page];
+        long found = checksum(segment, startOf(page), startOf(page + 1));
+        VarHandle.loadLoadFence();
+        if (found == expected) {
+            checkedIn[page] = round;
+        } else if (writes % 2 == 0 && writes == (long) LONGS.getAcquire(states, 2 * page + 1)) {
+            var damage = new CorruptException(
+                    "the disk has changed page %d of a spill file: expected the checksum %x, found %x"
+                            .formatted(page, expected, found));
+            damageListener.accept(damage);
+            throw damage;
         }
-    }
-
-    /** A difference proves nothing if another thread has written meanwhile. */
-    private void checkBetweenWrites(int line) {
-        while (true) {
-            long writesBefore = writes.getAcquire();
-            short expected = checksums[line];
-            short found = checksumOfLine(segment, line);
-            VarHandle.loadLoadFence();
-            if (found == expected) {
-                return;
-            } else if (writesBefore % 2 == 0 && writesBefore == writes.getAcquire()) {
-                throw damage(startOf(line), "the checksum %x, found %x".formatted(expected, found));
-            }
-            Thread.onSpinWait();
-        }
-    }
-
-    private static CorruptException damage(long at, String expected) {
-        var damage = new CorruptException("the disk has changed a spill file at byte " + at + ": expected " + expected);
-        damageListener.accept(damage);
-        return damage;
-    }
-
-    /** A whole line is summed without a loop, which was up to twice as slow. */
-    private static short checksumOfLine(MemorySegment bytes, int line) {
-        if (startOf(line + 1) > bytes.byteSize()) {
-            return (short) checksum(bytes, startOf(line), bytes.byteSize());
-        }
-        long first = (long) line * LINE_WORDS;
-        return (short) (sumOfFour(bytes, first, 0)
-                + sumOfFour(bytes, first, 4)
-                + sumOfFour(bytes, first, 8)
-                + sumOfFour(bytes, first, 12));
-    }
-
-    private static int sumOfFour(MemorySegment bytes, long first, int at) {
-        return term(at, bytes.getAtIndex(WORD, first + at))
-                + term(at + 1, bytes.getAtIndex(WORD, first + at + 1))
-                + term(at + 2, bytes.getAtIndex(WORD, first + at + 2))
-                + term(at + 3, bytes.getAtIndex(WORD, first + at + 3));
     }
 
     /** The sum over the words that have a byte in that range. */
-    private static int checksum(MemorySegment bytes, long from, long to) {
+    private static long checksum(MemorySegment bytes, long from, long to) {
         long wholeWords = bytes.byteSize() >>> 3;
         long end = Math.min(wholeWords, (to + 7) >>> 3);
-        int sum = 0;
+        long sum = 0;
         for (long index = from >>> 3; index < end; index++) {
             sum += term(index, bytes.getAtIndex(WORD, index));
         }
@@ -203,19 +153,17 @@ public final class SpilledBytes {
         return sum + term(wholeWords, rest);
     }
 
-    /**
-     * It is 0 for a word that is 0. One flipped bit always changes it, since the factors are odd and have no 16 equal bits in a row.
-     * Other damage goes unnoticed in one line of 65,536.
-     */
-    private static int term(long index, long word) {
-        return (int) (word * ((2 * (index & (LINE_WORDS - 1)) + 1) * 0x9E3779B97F4A7C15L) >>> 48);
+    /** It is 0 for a word that is 0, and differs for any two words at one index. So a change within one word is always noticed. */
+    private static long term(long index, long word) {
+        long product = (word ^ word >>> 32) * ((2 * index + 1) * 0x9E3779B97F4A7C15L);
+        return product ^ product >>> 32;
     }
 
-    private static int lineOf(long at) {
-        return (int) (at >>> LINE_BITS);
+    private static int pageOf(long at) {
+        return (int) (at >>> PAGE_BITS);
     }
 
-    private static long startOf(int line) {
-        return (long) line << LINE_BITS;
+    private static long startOf(int page) {
+        return (long) page << PAGE_BITS;
     }
 }

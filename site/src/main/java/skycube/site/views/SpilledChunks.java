@@ -2,6 +2,8 @@ package skycube.site.views;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Optional;
 import skycube.cube.BinarySearch;
 import skycube.cube.SpilledBytes;
@@ -27,7 +29,7 @@ record SpilledChunks(SpilledBytes bytes, int count) {
             bytes.setWord(field++, serial);
             for (byte[] part : new byte[][] {chunk.totals(), chunk.values()}) {
                 bytes.setWord(field++, at);
-                bytes.write(at, part, 0, part.length);
+                bytes.write(at, MemorySegment.ofArray(part), 0, part.length);
                 at += part.length;
             }
             bytes.setWord(field++, at);
@@ -49,12 +51,13 @@ record SpilledChunks(SpilledBytes bytes, int count) {
     }
 
     private byte[] part(int row, int field) {
-        byte[] part = new byte[(int) (field(row, field + 1) - field(row, field))];
-        bytes.read(field(row, field), part, 0, part.length);
-        return part;
+        return bytes.checkedCopy(field(row, field), field(row, field + 1));
     }
 
     private long field(int row, int field) {
-        return bytes.word((long) FIELDS * row + field);
+        long at = Long.BYTES * ((long) FIELDS * row + field);
+        return ByteBuffer.wrap(bytes.checkedCopy(at, at + Long.BYTES))
+                .order(ByteOrder.nativeOrder())
+                .getLong();
     }
 }

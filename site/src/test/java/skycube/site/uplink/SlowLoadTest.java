@@ -150,7 +150,9 @@ final class SlowLoadTest {
         public Cut cut() {
             PartialTotals increment = records(1);
             for (int group = 0; group < floodGroups; group++) {
-                increment.groups().set(increment.groups().row(new GroupKeyBuilder().text(group + ".example.com")), 0, 1);
+                increment
+                        .groups()
+                        .set(increment.groups().row(new GroupKeyBuilder().text(group + ".example.com")), 0, 1);
             }
             return new Cut(time, SEALED, Map.of(VIEW.id(), new TreeMap<>(Map.of(SEALED, increment))));
         }
