@@ -7,7 +7,6 @@ SELECT domain, CAST(round(sum(bytes::BIGINT)) AS BIGINT) AS n FROM requests GROU
 SELECT r.domain, round(avg(r.latency_us) / 1000, 1) AS ms FROM main.requests AS r GROUP BY ALL ORDER BY ALL
 FROM requests SELECT site, count(*) * 1e-1 AS x, sum(bytes) * 0.1 AS y, 1. AS z GROUP BY ALL
 SELECT status // 100 AS status, count(*) FROM requests GROUP BY status
-SELECT status // 100 AS status, count(*) FROM requests GROUP BY 1 HAVING status > 3
 SELECT site, sum(bytes) AS bytes FROM requests GROUP BY site HAVING bytes > 1000 AND max(bytes) > 5 ORDER BY bytes DESC, site
 SELECT countif(status > 0) AS domain, domain AS d FROM requests GROUP BY requests.domain ORDER BY d DESC LIMIT 3
 SELECT upper(site) c, count(*) n, n * 2 twice FROM requests WHERE c <> 'FRA' GROUP BY site
@@ -229,6 +228,12 @@ SELECT count(*) FROM requests WHERE EXISTS (FROM owners, (SELECT domain AS d, st
 -- A subquery's constant is no column's place.
 SELECT DISTINCT ON (one) domain, n FROM (SELECT domain, 1 AS one, count(*) AS n FROM requests GROUP BY 1) ORDER BY n DESC, domain
 SELECT DISTINCT ON (k) domain, n FROM (SELECT domain, 'x' AS k, count(*) AS n FROM requests GROUP BY 1) ORDER BY n DESC, domain
+
+-- An alias or a lambda's parameter has a column's name.
+SELECT upper(domain) AS domain, domain AS raw, count(*) FROM requests GROUP BY ALL HAVING domain = 'A.COM'
+SELECT status AS s, count(*) AS status FROM requests GROUP BY ALL HAVING status > 100
+SELECT code, count(*) AS status FROM (SELECT *, status AS code FROM requests) GROUP BY code HAVING status > 100
+SELECT list_transform(['x'], path -> path || r.path)[1], count(*) FROM requests r GROUP BY 1
 
 -- Collations.
 SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'

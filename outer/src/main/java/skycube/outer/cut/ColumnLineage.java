@@ -189,7 +189,7 @@ final class ColumnLineage {
                 RecordQueryFinder.conditions(node, "where_clause", term -> scope.bind(withoutPositions(term, from))),
                 groups,
                 Lists.concat(
-                        RecordQueryFinder.conditions(node, "having", above),
+                        RecordQueryFinder.conditions(node, "having", condition -> scope.bindHaving(condition, node)),
                         RecordQueryFinder.conditions(node, "qualify", above)),
                 scope.bindSorts(node, above),
                 !hasStar

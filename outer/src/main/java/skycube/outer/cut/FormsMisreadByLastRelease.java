@@ -51,6 +51,9 @@ public final class FormsMisreadByLastRelease {
     /** Of the items that are, or are made from, another item of their SELECT. */
     private final Set<String> aliasesOfRepeats = new HashSet<>();
 
+    /** The columns that some SELECT shows under another name. */
+    private final Set<String> renamedColumns = new HashSet<>();
+
     private final boolean hasSort;
 
     private FormsMisreadByLastRelease(Schema schema, JsonNode query) {
@@ -76,6 +79,8 @@ public final class FormsMisreadByLastRelease {
                         node -> isQuery(node) && !CallArguments.spelledOut(node).equals(node)),
                 new Form("trunc of a time with two arguments", FormsMisreadByLastRelease::truncatesTimeToPlaces),
                 new Form("a join within another", FormsMisreadByLastRelease::needsBrackets),
+new Form("a name in HAVING that is both a column and an alias", this::hasAmbiguousHaving),
+new Form("a lambda's parameter that is named like a column", node -> namesAny(node.path("lhs"), recordColumns)),
                 new Form("a collation", node -> is(node, "COLLATE")),
                 new Form("GROUP BY ALL with a value that reads no record", this::groupsByAllWithFixedItem),
                 new Form("grouping sets of constants or of overlapping values", this::hasSetsOfAliases),
@@ -104,6 +109,9 @@ public final class FormsMisreadByLastRelease {
                 && recordColumns.contains(alias)
                 && !namesOf(node).contains(alias)) {
             reusedNames.add(alias);
+        }
+        if (is(node, "COLUMN_REF") && !alias.isEmpty()) {
+            renamedColumns.add(lower(namesOf(node).getLast()));
         }
         List<JsonNode> items = elements(node.path("select_list"));
         for (JsonNode item : items) {
@@ -149,6 +157,14 @@ public final class FormsMisreadByLastRelease {
                                 item,
                                 node -> is(node, "STAR")
                                         || (is(node, "COLUMN_REF") && !namesAny(node, aliasesOfConstants))));
+    }
+
+    /** That release took the column if its value was grouped by, under whatever name. */
+    private boolean hasAmbiguousHaving(JsonNode select) {
+        return select.path("select_list").valueStream()
+                .filter(item -> !namesOf(item).contains(aliasOf(item)))
+                .map(item -> lower(aliasOf(item)))
+                .anyMatch(alias -> renamedColumns.contains(alias) && namesAny(select.path("having"), Set.of(alias)));
     }
 
     private boolean hasSetsOfAliases(JsonNode select) {

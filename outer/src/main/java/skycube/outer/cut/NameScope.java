@@ -1,5 +1,7 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.columnRef;
+import java.util.function.Predicate;
 import static skycube.outer.tree.NodeFactory.aliased;
 import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.with;
@@ -92,16 +94,37 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
 
     /** For what is computed from groups: an alias comes before a column that is not grouped by. */
     JsonNode bindAbove(JsonNode expression, List<JsonNode> groups) {
+        return bindAbove(expression, node -> isAmong(groups, node));
+    }
+
+    /** In HAVING, a column counts as grouped by only under its own name, and never by GROUP BY ALL. */
+    JsonNode bindHaving(JsonNode condition, JsonNode select) {
+        if (RecordQueryFinder.groupsByAll(select)) {
+            return bindAbove(condition, List.of());
+        }
+        List<Field> named = columns.stream()
+                .map(column -> column.withValue(with(column.value(), "written_as", lower(column.name()))))
+                .toList();
+        NameScope asWritten = ofSelect(syntax, named, select);
+        List<JsonNode> groups = RecordQueryFinder.groupsOf(select, asWritten);
+        return bindAbove(condition, node -> asWritten.isAmong(groups, node));
+    }
+
+    private boolean isAmong(List<JsonNode> groups, JsonNode expression) {
+        JsonNode bound = bind(expression);
+        return groups.stream().anyMatch(group -> same(group, bound));
+    }
+
+    private JsonNode bindAbove(JsonNode expression, Predicate<JsonNode> isGroup) {
         var aliasesFirst = new NameScope(syntax, aliases.reversed(), columns.reversed());
         return ofBoundedSize(rewrite(expression, node -> {
             if (!isExpression(node)) {
                 return null;
             }
-            JsonNode bound = bind(node);
             if (Builtins.isAggregate(node)
                     || isSubquery(node)
-                    || groups.stream().anyMatch(group -> same(group, bound))) {
-                return bound;
+                    || isGroup.test(node)) {
+                return bind(node);
             }
             return is(node, "COLUMN_REF") || takesLambda(node) ? aliasesFirst.bind(node) : null;
         }));
@@ -247,7 +270,15 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
         }
         var parameters = new HashSet<String>();
         visit(argument.get("lhs"), node -> namesOf(node).forEach(name -> parameters.add(lower(name))));
-        return with(argument, "expr", resolve(argument.get("expr"), shadowed(visible, parameters)));
+        JsonNode body = resolve(argument.get("expr"), shadowed(visible, parameters));
+        // A site names its columns without their table, so a parameter of that name would hide one.
+        List<Field> renamed = parameters.stream()
+                .filter(name -> contains(body, node -> namesOf(node).size() == 2 && namesOf(node).getLast().equalsIgnoreCase(name)))
+                .map(name -> new Field("", name, columnRef("_lambda_" + name)))
+                .toList();
+        return renamed.isEmpty()
+                ? with(argument, "expr", body)
+                : with(with(argument, "lhs", resolve(argument.get("lhs"), renamed)), "expr", resolve(body, renamed));
     }
 
     private List<Field> visibleWithin(JsonNode select, List<Field> visible) {

@@ -209,7 +209,7 @@ final class RecordQueryFinder {
                 scope.aliases(),
                 groups,
                 groupsByAll(select) ? oneSetOf(groups) : select.get("group_sets"),
-                conditions(select, "having", above),
+                conditions(select, "having", condition -> scope.bindHaving(condition, select)),
                 member(select, "qualify").map(above),
                 bindDistinct(select, scope, above),
                 scope.bindSorts(select, above),

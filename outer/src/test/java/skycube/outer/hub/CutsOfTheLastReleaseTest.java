@@ -53,6 +53,8 @@ class CutsOfTheLastReleaseTest {
                 "SELECT DISTINCT ON (one) domain FROM (SELECT domain, 1 AS one FROM requests GROUP BY 1)",
                 "FROM range(2) CROSS JOIN (SELECT count(*) AS n FROM requests) FULL JOIN range(3) r(n) USING (n)",
                 "SELECT domain, row_number() OVER () FROM (SELECT domain FROM requests GROUP BY 1 ORDER BY count(*) LIMIT 9)",
+"SELECT status AS s, count(*) AS status FROM requests GROUP BY ALL HAVING status > 100",
+"SELECT list_transform(['x'], path -> path || r.path)[1] FROM requests r GROUP BY 1",
                 "SELECT (SELECT count(r.status) FROM range(2)) FROM requests r"
             })
     void aQueryThatWasMisreadGivesNoAnswerAndSaysWhatToDo(String sql) throws Exception {
