@@ -56,6 +56,8 @@ class ParametersTest {
             coalesce(?, 0.0)::numeric * 1e4, CAST(abs(? - 1) AS decimal) * 1e4; 0.0002 0.9375; 2|625
             (count(*) / 1600.0)::"numeric", (count(*) * ?)::float + 0.5 FROM requests; 1000001; 0.0625|100000100.5
             round(1.005::numeric, 2), '0.0002'::numeric * 3 = 0.0006, (2 * ?)::numeric(4, 1) AS numeric, 1 AS float; 0.26; 1.01|t|0.5|1
+            CAST(sum(bytes) * 0.0002 AS numeric) * ?, CAST(count(*) - 0.5 AS decimal) FROM requests; 2; 1.98|99.5
+            round((count(*) * 0.01005)::numeric, 2), (count(*) + ?)::numeric::int, CAST(CAST(count(*) + 0.5 AS numeric) AS int) FROM requests; 0.5; 1.01|101|101
             sum(bytes) * (?) FROM requests; 1e-4; 0.495
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
@@ -84,6 +86,13 @@ class ParametersTest {
                 var statement = connection.prepareStatement("SELECT " + sql)) {
             assertThat(run(statement, (Object[]) values.split(" "))).containsExactly(row);
         }
+    }
+
+    @Test
+    void aLongListOfRowsOfPlainTextsIsNotSpelledOut() {
+        String sql = "FROM requests WHERE (domain, status) IN (" + "('a.com', 200), ".repeat(300) + "('b.com', 404))";
+
+        assertThat(skycube.postgres.text.Statement.allIn(sql).getFirst().asQuestion()).isEqualTo(sql);
     }
 
     @Test

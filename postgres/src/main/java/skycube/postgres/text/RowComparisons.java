@@ -1,5 +1,6 @@
 package skycube.postgres.text;
 
+import java.util.regex.Pattern;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayDeque;
@@ -20,6 +21,11 @@ final class RowComparisons implements TokenRewriteRule {
 
     /** The left row is repeated for each row of a list, and a nested comparison is read once for each level. */
     private static final int MAX_CHARACTERS = 1 << 20;
+
+    /** Spelled out, a longer list may have more tests than a query may. It is left as it is if its quoted values are plainly texts. */
+    private static final int LONG_LIST_TOKENS = 600;
+
+    private static final Pattern QUOTED_NUMBER_OR_TIME = Pattern.compile("'(\\d{4}-\\d|[-+. \\deE]++')");
 
     /** By the place of an opening parenthesis, the place after its closing one, or 0. */
     private final int[] ends;
@@ -60,7 +66,8 @@ final class RowComparisons implements TokenRewriteRule {
             return Optional.empty();
         }
         count(ends[right] - left);
-        if (!statement.part(left, ends[right]).text().contains("'")) {
+        String text = statement.part(left, ends[right]).text();
+        if (!text.contains("'") || (ends[right] - right > LONG_LIST_TOKENS && !QUOTED_NUMBER_OR_TIME.matcher(text).find())) {
             return Optional.empty();
         }
         Statement other = statement.part(right, ends[right]);

@@ -1,5 +1,8 @@
 package skycube.postgres.text;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Locale;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -11,24 +14,31 @@ import skycube.postgres.protocol.PgType;
  * digits. A constant keeps all its digits, and any other value becomes a double. An instance is applied once.
  */
 final class UnsizedNumberCasts implements TokenRewriteRule {
-    /** For each open parenthesis, the innermost first, whether it is that of a CAST. */
-    private final Deque<Boolean> areCasts = new ArrayDeque<>();
+    /** A value that is rounded next must keep a tie such as 1.005, which no double has. This type would soon overflow in a product. */
+    private static final String TYPE_BEFORE_ROUNDING = "DECIMAL(38,15) ";
+
+    /** For each open parenthesis, the innermost first, the word before it. */
+    private final List<String> callers = new ArrayList<>(List.of("", ""));
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
         if (statement.has(place, "(")) {
-            areCasts.push(statement.has(place - 1, "cast") || statement.has(place - 1, "try_cast"));
-        } else if (statement.has(place, ")")) {
-            areCasts.poll();
+            callers.addFirst(statement.at(place - 1).text().toLowerCase(Locale.ROOT));
+        } else if (statement.has(place, ")") && callers.size() > 2) {
+            callers.removeFirst();
         }
         Token token = statement.at(place);
         if ((token.kind() == Token.Kind.NUMBER || token.kind() == Token.Kind.STRING)
-                && isType(statement, place + 2, PgType.NUMERIC)) {
+                && (statement.has(place + 1, "::") || statement.has(place - 1, "("))
+ && isType(statement, place + 2, PgType.NUMERIC)) {
             return Optional.of(new Parameter(token.value(), PgType.NUMERIC))
                     .filter(Parameter::spellsNumber)
                     .map(number -> new Replacement(
                             endOfType(statement, place + 2),
                             "'" + token.value() + "' " + statement.at(place + 1).text() + " " + number.exactType()));
+        }
+        if (isType(statement, place, PgType.NUMERIC) && isRoundedNext(statement, place)) {
+            return Optional.of(new Replacement(endOfType(statement, place), TYPE_BEFORE_ROUNDING));
         }
         return isType(statement, place, PgType.NUMERIC) || isType(statement, place, PgType.FLOAT8)
                 ? Optional.of(new Replacement(endOfType(statement, place), "DOUBLE "))
@@ -38,11 +48,21 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
     /** Whether a cast names that type from that place on, without a precision. */
     private boolean isType(Statement statement, int place, PgType type) {
         boolean followsCast = statement.has(place - 1, "::")
-                || (statement.has(place - 1, "as") && !areCasts.isEmpty() && areCasts.element());
+                || (statement.has(place - 1, "as") && callers.getFirst().matches("(try_)?cast"));
         int end = endOfType(statement, place);
         return followsCast
                 && !statement.has(end, "(")
                 && PgType.named(statement.at(end - 1).value()).equals(Optional.of(type));
+    }
+
+    /** Whether the cast to the type at that place is cast to an exact number, or ends the argument of a function that rounds. */
+    private boolean isRoundedNext(Statement statement, int place) {
+        int depth = statement.has(place - 1, "as") ? 1 : 0;
+        int next = endOfType(statement, place) + depth;
+        if (statement.has(next, "::") || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
+            return statement.at(next + 1).value().matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
+        }
+        return statement.at(next).text().matches("[,)]") && callers.get(depth).matches("round|trunc");
     }
 
     private static int endOfType(Statement statement, int place) {
