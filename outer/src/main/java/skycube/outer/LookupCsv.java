@@ -24,7 +24,7 @@ final class LookupCsv implements Iterator<List<@Nullable String>> {
     /** With this feature, Jackson also drops the spaces at the start of each line. */
     private static final CsvFactory TRIMMING_CSV = new CsvFactory().enable(CsvParser.Feature.SKIP_EMPTY_LINES);
 
-    /** By their numbers from 1, the lines that have only spaces, or nothing. */
+    /** By their numbers from 1, the lines that have only spaces and commas, or nothing. */
     private final BitSet blankLines = new BitSet();
 
     private final CsvParser parser;
@@ -32,13 +32,17 @@ final class LookupCsv implements Iterator<List<@Nullable String>> {
     private int nextLine;
     private int line;
 
-    LookupCsv(String text, boolean keepsLeadingSpaces) {
+    LookupCsv(String text, boolean isOfPresentFormat) {
         Iterator<String> lines = text.lines().iterator();
         for (int number = 1; lines.hasNext(); number++) {
-            blankLines.set(number, lines.next().chars().allMatch(character -> character == ' '));
+            blankLines.set(
+                    number,
+                    lines.next()
+                            .chars()
+                            .allMatch(character -> character == ' ' || (character == ',' && isOfPresentFormat)));
         }
         try {
-            parser = (keepsLeadingSpaces ? CSV : TRIMMING_CSV).createParser(text);
+            parser = (isOfPresentFormat ? CSV : TRIMMING_CSV).createParser(text);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -82,7 +86,6 @@ final class LookupCsv implements Iterator<List<@Nullable String>> {
         do {
             row = readLine();
         } while (row != null
-                && row.size() <= 1
                 && blankLines.get(nextLine)
                 && row.stream().allMatch(field -> field == null || field.isBlank()));
         return row;

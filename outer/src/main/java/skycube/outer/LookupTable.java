@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -31,7 +32,7 @@ import skycube.outer.tree.Trees;
  *
  * <pre>
  * content  the number of rows; the columns, each a name, a type and whether it is unique; the CSV in UTF-8, deflated;
- *          a flag, if a line begins with a space. Release 0.2 wrote none and dropped such spaces, and its uploads are still read so
+ *          a flag, if a line begins with a space or has only commas. Release 0.2 wrote none, dropped such spaces and kept such lines, and its uploads are still read so
  * </pre>
  */
 public final class LookupTable implements TableCatalog.Entry {
@@ -50,7 +51,7 @@ public final class LookupTable implements TableCatalog.Entry {
     private final long rowCount;
     private final List<Heading> headings;
     private final byte[] deflated;
-    private final boolean keepsLeadingSpaces;
+    private final boolean isOfPresentFormat;
     private final String version;
 
     /** @param content what {@link #encode} gave */
@@ -59,7 +60,7 @@ public final class LookupTable implements TableCatalog.Entry {
         rowCount = in.varint();
         headings = in.list(() -> new Heading(in.text(), LookupType.valueOf(in.text()), in.flag()));
         deflated = in.bytes();
-        keepsLeadingSpaces = in.remaining() > 0;
+        isOfPresentFormat = in.remaining() > 0;
         version = HexFormat.of().toHexDigits(Digest.of(content));
     }
 
@@ -84,12 +85,13 @@ public final class LookupTable implements TableCatalog.Entry {
             out.text(names.get(place)).text(surveys.get(place).type().name()).flag(surveys.get(place).isUnique);
         }
         out.bytes(deflate(file));
-        return (text.lines().anyMatch(line -> line.startsWith(" ")) ? out.flag(true) : out).toArray();
+        return (text.lines().anyMatch(line -> line.startsWith(" ") || line.matches(",[ ,]*")) ? out.flag(true) : out)
+                .toArray();
     }
 
     /** Whether the nodes of a fleet that has confirmed that folder format all read the same rows from it. */
     public boolean isReadAlikeBy(int format) {
-        return !keepsLeadingSpaces || format >= FORMAT_WITH_LEADING_SPACES;
+        return !isOfPresentFormat || format >= FORMAT_WITH_LEADING_SPACES;
     }
 
     public long rowCount() {
@@ -115,7 +117,7 @@ public final class LookupTable implements TableCatalog.Entry {
     @Override
     public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
         return () -> {
-            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()), keepsLeadingSpaces);
+            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()), isOfPresentFormat);
             return StreamSupport.stream(lines.spliterator(), false)
                     .skip(1)
                     .<List<?>>map(this::typed)
@@ -133,12 +135,13 @@ public final class LookupTable implements TableCatalog.Entry {
         return headings.stream().anyMatch(heading -> heading.name().equals(column) && heading.hasUniqueValues());
     }
 
-    /** Whether a column has two spellings of one value, but no text twice. Release 0.2 took it for unique. */
-    public boolean hasColumnUniqueOnlyAsText() {
+    /** In lower case, the columns that have two spellings of one value, but no text twice. Release 0.2 took them for unique. */
+    public Stream<String> columnsUniqueOnlyAsText() {
         return IntStream.range(0, headings.size())
                 .filter(place ->
                         headings.get(place).isUnique() && !headings.get(place).hasUniqueValues())
-                .anyMatch(this::repeatsValue);
+                .filter(this::repeatsValue)
+                .mapToObj(place -> Trees.lower(headings.get(place).name()));
     }
 
     private boolean repeatsValue(int place) {

@@ -57,6 +57,14 @@ class LookupTableTest {
     }
 
     @Test
+    void aRowThatASpreadsheetHasEmptiedIsSkipped() {
+        LookupTable table = tableOf("k,n\na,1\n,\n,2\n");
+
+        assertThat(rowsOf(table)).containsExactly(List.of("a", 1L), Arrays.asList(null, 2L));
+        assertThat(table.isReadAlikeBy(8)).isFalse();
+    }
+
+    @Test
     void anUploadOfTheLastReleaseKeepsItsMeaning() {
         byte[] content = LookupTable.encode("k\n a\n".getBytes(UTF_8));
 

@@ -92,7 +92,8 @@ class ParametersTest {
     void aLongListOfRowsOfPlainTextsIsNotSpelledOut() {
         String sql = "FROM requests WHERE (domain, status) IN (" + "('a.com', 200), ".repeat(300) + "('b.com', 404))";
 
-        assertThat(skycube.postgres.text.Statement.allIn(sql).getFirst().asQuestion()).isEqualTo(sql);
+        assertThat(skycube.postgres.text.Statement.allIn(sql).getFirst().asQuestion())
+                .isEqualTo(sql);
     }
 
     @Test

@@ -49,7 +49,7 @@ final class LookupHandlers {
         if (!table.isReadAlikeBy(hubCaller.hub().fleet().format())) {
             throw new Problem(
                     409,
-                    "a line begins with a space, which the older release drops; put that value in quotes, or run skycube confirm-release first");
+                    "a line begins with a space or has only commas, which the older release reads otherwise; put that value in quotes, remove that line, or run skycube confirm-release first");
         }
         boolean hadLookup = change(name, content, call.grant());
         call.reply(hadLookup ? 200 : 201, json(name, table));

@@ -63,24 +63,31 @@ public final class FormsMisreadByLastRelease {
         hasSort = contains(query, node -> isQuery(node) && !sortsOf(node).isEmpty());
     }
 
-    /** The first such form in that text. */
-    public static Optional<Form> find(DuckDbSession session, Schema schema, String sql) {
+    /**
+     * The first such form in that text.
+     *
+     * @param falselyUnique the columns of its lookups that release 0.2 wrongly took for unique
+     */
+    public static Optional<Form> find(DuckDbSession session, Schema schema, String sql, Set<String> falselyUnique) {
         JsonNode query = new DuckDbSyntaxService(session).parse(sql);
         return new FormsMisreadByLastRelease(schema, query)
-                .forms()
+                .forms(falselyUnique)
                 .filter(form -> contains(query, form.isAt))
                 .findFirst();
     }
 
-    private Stream<Form> forms() {
+    private Stream<Form> forms(Set<String> falselyUnique) {
         return Stream.of(
                 new Form(
                         "an argument outside its function's parentheses",
                         node -> isQuery(node) && !CallArguments.spelledOut(node).equals(node)),
                 new Form("trunc of a time with two arguments", FormsMisreadByLastRelease::truncatesTimeToPlaces),
                 new Form("a join within another", FormsMisreadByLastRelease::needsBrackets),
-new Form("a name in HAVING that is both a column and an alias", this::hasAmbiguousHaving),
-new Form("a lambda's parameter that is named like a column", node -> namesAny(node.path("lhs"), recordColumns)),
+                new Form("a name in HAVING that is both a column and an alias", this::hasAmbiguousHaving),
+                new Form(
+                        "a lambda's parameter that is named like a column",
+                        node -> namesAny(node.path("lhs"), recordColumns)),
+                new Form("a join on a column with two spellings of one value", node -> mayJoinOn(node, falselyUnique)),
                 new Form("a collation", node -> is(node, "COLLATE")),
                 new Form("GROUP BY ALL with a value that reads no record", this::groupsByAllWithFixedItem),
                 new Form("grouping sets of constants or of overlapping values", this::hasSetsOfAliases),
@@ -145,23 +152,33 @@ new Form("a lambda's parameter that is named like a column", node -> namesAny(no
         return is(table, "JOIN") && (table.get("ref_type").asText().equals("CROSS") || hasCrossJoin(table.get("left")));
     }
 
+    private static boolean mayJoinOn(JsonNode node, Set<String> columns) {
+        return (is(node, "COMPARE_EQUAL") && namesAny(node, columns))
+                || node.path("using_columns").valueStream().anyMatch(name -> columns.contains(lower(name.asText())))
+                || (node.path("ref_type").asText().equals("NATURAL") && !columns.isEmpty());
+    }
+
+    /** Only its row for no records was wrong, and a query with any other group has none. */
     private boolean groupsByAllWithFixedItem(JsonNode select) {
-        return is(select, "SELECT_NODE")
-                && RecordQueryFinder.groupsByAll(select)
-                && select.get("select_list")
-                        .valueStream()
-                        .filter(item -> !hasTotal(item)
-                                && (!Constant.isConstant(item) || contains(item, node -> is(node, "LAMBDA"))))
-                        .map(item -> rewrite(item, node -> is(node, "LAMBDA") || isQuery(node) ? integer(0) : null))
-                        .anyMatch(item -> !contains(
-                                item,
-                                node -> is(node, "STAR")
-                                        || (is(node, "COLUMN_REF") && !namesAny(node, aliasesOfConstants))));
+        if (!is(select, "SELECT_NODE") || !RecordQueryFinder.groupsByAll(select)) {
+            return false;
+        }
+        List<JsonNode> groups = select.get("select_list")
+                .valueStream()
+                .filter(item ->
+                        !hasTotal(item) && (!Constant.isConstant(item) || contains(item, node -> is(node, "LAMBDA"))))
+                .map(item -> rewrite(item, node -> is(node, "LAMBDA") || isQuery(node) ? integer(0) : null))
+                .toList();
+        return !groups.isEmpty()
+                && !contains(
+                        array(groups),
+                        node -> is(node, "STAR") || (is(node, "COLUMN_REF") && !namesAny(node, aliasesOfConstants)));
     }
 
     /** That release took the column if its value was grouped by, under whatever name. */
     private boolean hasAmbiguousHaving(JsonNode select) {
-        return select.path("select_list").valueStream()
+        return select.path("select_list")
+                .valueStream()
                 .filter(item -> !namesOf(item).contains(aliasOf(item)))
                 .map(item -> lower(aliasOf(item)))
                 .anyMatch(alias -> renamedColumns.contains(alias) && namesAny(select.path("having"), Set.of(alias)));

@@ -1,8 +1,7 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.NodeFactory.columnRef;
-import java.util.function.Predicate;
 import static skycube.outer.tree.NodeFactory.aliased;
+import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -121,9 +121,7 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
             if (!isExpression(node)) {
                 return null;
             }
-            if (Builtins.isAggregate(node)
-                    || isSubquery(node)
-                    || isGroup.test(node)) {
+            if (Builtins.isAggregate(node) || isSubquery(node) || isGroup.test(node)) {
                 return bind(node);
             }
             return is(node, "COLUMN_REF") || takesLambda(node) ? aliasesFirst.bind(node) : null;
@@ -273,7 +271,10 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
         JsonNode body = resolve(argument.get("expr"), shadowed(visible, parameters));
         // A site names its columns without their table, so a parameter of that name would hide one.
         List<Field> renamed = parameters.stream()
-                .filter(name -> contains(body, node -> namesOf(node).size() == 2 && namesOf(node).getLast().equalsIgnoreCase(name)))
+                .filter(name -> contains(
+                        body,
+                        node -> namesOf(node).size() == 2
+                                && namesOf(node).getLast().equalsIgnoreCase(name)))
                 .map(name -> new Field("", name, columnRef("_lambda_" + name)))
                 .toList();
         return renamed.isEmpty()

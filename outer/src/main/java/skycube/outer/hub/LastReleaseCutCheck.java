@@ -3,8 +3,10 @@ package skycube.outer.hub;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Schema;
@@ -97,16 +99,11 @@ final class LastReleaseCutCheck {
         return query.cut().filter(CutQueryCodec::isOfLastRelease).isPresent();
     }
 
-    private boolean readsRespelledValue(QueryDefinition query) {
-        return query.cut().orElseThrow().lookups().stream()
-                .anyMatch(id -> lookups.upload(id).hasColumnUniqueOnlyAsText());
-    }
-
     private Optional<String> misreadForm(DuckDbSession session, QueryDefinition query) {
-        if (readsRespelledValue(query) && isCutOtherwise(session, query, false)) {
-            return Optional.of("a lookup with two spellings of one value");
-        }
-        return FormsMisreadByLastRelease.find(session, schema.get(), query.sql())
+        Set<String> falselyUnique = query.cut().orElseThrow().lookups().stream()
+                .flatMap(id -> lookups.upload(id).columnsUniqueOnlyAsText())
+                .collect(Collectors.toSet());
+        return FormsMisreadByLastRelease.find(session, schema.get(), query.sql(), falselyUnique)
                 .filter(form -> isCutOtherwise(session, query, form.needsRefusal()))
                 .map(FormsMisreadByLastRelease.Form::description);
     }
@@ -117,10 +114,20 @@ final class LastReleaseCutCheck {
             CutQuery present = cutAgain(session, query);
             return !needsRefusal
                     && !(present.parts().equals(stored.parts())
-                            && present.outer().equals(stored.outer()));
+                            && withCommaJoins(present).equals(withCommaJoins(stored)));
         } catch (SqlException _) {
             return true;
         }
+    }
+
+    /** This release spells a cross join as {@code JOIN … ON true}. That means the same as a comma, unless one of these joins follows. */
+    private static String withCommaJoins(CutQuery cut) {
+        return cut.outer().matches("(?s).* (RIGHT|FULL|NATURAL|POSITIONAL|ASOF) .*")
+                ? cut.outer()
+                : cut.outer()
+                        .replace("INNER JOIN", ",")
+                        .replace("ON (CAST('t' AS BOOLEAN))", "")
+                        .replace(" ", "");
     }
 
     private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {

@@ -53,8 +53,8 @@ class CutsOfTheLastReleaseTest {
                 "SELECT DISTINCT ON (one) domain FROM (SELECT domain, 1 AS one FROM requests GROUP BY 1)",
                 "FROM range(2) CROSS JOIN (SELECT count(*) AS n FROM requests) FULL JOIN range(3) r(n) USING (n)",
                 "SELECT domain, row_number() OVER () FROM (SELECT domain FROM requests GROUP BY 1 ORDER BY count(*) LIMIT 9)",
-"SELECT status AS s, count(*) AS status FROM requests GROUP BY ALL HAVING status > 100",
-"SELECT list_transform(['x'], path -> path || r.path)[1] FROM requests r GROUP BY 1",
+                "SELECT status AS s, count(*) AS status FROM requests GROUP BY ALL HAVING status > 100",
+                "SELECT list_transform(['x'], path -> path || r.path)[1] FROM requests r GROUP BY 1",
                 "SELECT (SELECT count(r.status) FROM range(2)) FROM requests r"
             })
     void aQueryThatWasMisreadGivesNoAnswerAndSaysWhatToDo(String sql) throws Exception {
@@ -69,6 +69,7 @@ class CutsOfTheLastReleaseTest {
             SELECT bytes.sum() AS n FROM requests | SELECT bytes.sum() AS n FROM requests
             SELECT site, grouping(site), 1 AS k, count(*) FROM requests GROUP BY ROLLUP(site) | SELECT count() FROM requests
             SELECT count(*) + (SELECT min(status) FROM range(2) t(status)) FROM requests | SELECT count() FROM requests
+            SELECT domain, count(*), (SELECT count(*) FROM requests) FROM requests GROUP BY ALL | SELECT count() FROM requests
             SELECT 1 AS k, site, count(DISTINCT path) FROM requests GROUP BY ALL | SELECT site, count(DISTINCT path) FROM requests GROUP BY 1
             """)
     void oneThatIsCutAlikeOrHasNoSuchFormGoesOn(String sql, String takenFor) throws Exception {

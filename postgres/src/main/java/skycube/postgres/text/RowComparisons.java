@@ -1,6 +1,5 @@
 package skycube.postgres.text;
 
-import java.util.regex.Pattern;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import skycube.postgres.protocol.SqlState;
 
@@ -67,7 +67,9 @@ final class RowComparisons implements TokenRewriteRule {
         }
         count(ends[right] - left);
         String text = statement.part(left, ends[right]).text();
-        if (!text.contains("'") || (ends[right] - right > LONG_LIST_TOKENS && !QUOTED_NUMBER_OR_TIME.matcher(text).find())) {
+        if (!text.contains("'")
+                || (ends[right] - right > LONG_LIST_TOKENS
+                        && !QUOTED_NUMBER_OR_TIME.matcher(text).find())) {
             return Optional.empty();
         }
         Statement other = statement.part(right, ends[right]);

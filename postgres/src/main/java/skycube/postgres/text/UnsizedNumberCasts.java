@@ -1,10 +1,8 @@
 package skycube.postgres.text;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
@@ -30,7 +28,7 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
         Token token = statement.at(place);
         if ((token.kind() == Token.Kind.NUMBER || token.kind() == Token.Kind.STRING)
                 && (statement.has(place + 1, "::") || statement.has(place - 1, "("))
- && isType(statement, place + 2, PgType.NUMERIC)) {
+                && isType(statement, place + 2, PgType.NUMERIC)) {
             return Optional.of(new Parameter(token.value(), PgType.NUMERIC))
                     .filter(Parameter::spellsNumber)
                     .map(number -> new Replacement(
@@ -59,7 +57,8 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
     private boolean isRoundedNext(Statement statement, int place) {
         int depth = statement.has(place - 1, "as") ? 1 : 0;
         int next = endOfType(statement, place) + depth;
-        if (statement.has(next, "::") || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
+        if (statement.has(next, "::")
+                || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
             return statement.at(next + 1).value().matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
         }
         return statement.at(next).text().matches("[,)]") && callers.get(depth).matches("round|trunc");
