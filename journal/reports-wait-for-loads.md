@@ -21,7 +21,7 @@ The window is reported with those bounds and no groups. Its groups follow when t
 **Cost.** Such an answer has wide bounds until the load ends, where it used to be narrow and late. That was up to 23 s after the new leader began. Each chunk is read once more.
 
 **Tests.** `SlowLoadTest`, `EncodedTotalsTest`, and `BusyCubeTest.aLargeLoadOffersBoundsOnWhatItWillBringAndOnNothingLater`.
-We also ran 100 seeds on a build in which every load took up to 8 s. No bound was false and no final wrong. One seed had a wide answer, and in one a polling client waited too long.
+We also ran 100 seeds on a build in which every load took up to 8 s. No bound was false and no final wrong. One seed had a wide answer, and in one [a polling client waited too long](poller-waits-in-next-hold.md).
 On real processes the stalest answer was then 13.5 s old, which is the hub's longest hold. [All runs](time-limit-runs.md).
 
 ## With a held seal

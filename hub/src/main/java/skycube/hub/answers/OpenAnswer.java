@@ -51,6 +51,9 @@ final class OpenAnswer {
     private State state = new Published();
     private @Nullable AnswerVersion shown;
     private long shownAt;
+    /** That of the answer before the one that is shown. A client that polls may still have it. */
+    private long replacedStaleSince = Now.LONG_AGO;
+
     private long readAt = Now.LONG_AGO;
 
     /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
@@ -215,7 +218,7 @@ final class OpenAnswer {
                 PublishDelay delay = held.delay;
                 if (delay.isOver(now) || (shown == null && hasReaders() && delay.hasWaited(now))) {
                     release(now);
-                } else if (delay.hasWaited(now)) {
+                } else if (delay.hasWaited(now) || PublishDelay.leavesNoTimeToWait(replacedStaleSince, now)) {
                     serveLastAnswer(now);
                 }
             }
@@ -254,6 +257,7 @@ final class OpenAnswer {
         if (state instanceof Held held) {
             AnswerVersion result = held.next.asOf(now);
             state = new Published();
+            replacedStaleSince = shown == null ? Now.LONG_AGO : shown.staleSince();
             shown = result;
             shownAt = now.elapsed();
             pending.sharedPlan().publish(result);

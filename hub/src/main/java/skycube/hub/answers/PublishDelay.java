@@ -53,6 +53,12 @@ final class PublishDelay {
         return now.since(staleSince) >= OVERDUE_MILLIS && now.since(staleSince) < STALEST_BEHIND_BACKLOG_MILLIS;
     }
 
+    /** Whether a client that has an answer which is that stale would miss the 15 s through even the shortest wait. */
+    static boolean leavesNoTimeToWait(long staleSince, Now now) {
+        long leftMillis = FreshnessBudget.LIMIT_MILLIS - now.since(staleSince);
+        return leftMillis > 0 && leftMillis <= FreshnessBudget.HOLD_MILLIS;
+    }
+
     /** The elapsed time by which any hold ends, if the answer that readers have is that stale. */
     static long lastMomentFor(long staleSince) {
         return staleSince + STALEST_MILLIS;
