@@ -24,3 +24,11 @@ A group that passes a low threshold only through many small parts is listed once
 
 **Tests.** `SlowRoundTest`, and `WithheldTotalsTest.alsoIfTheTimeToMergeThemRunsOutAtAnyMoment`. Work takes no time in the simulator, so we ran 270 seeds on a build in which the time
 ran out at random, for windows of any size. No promise broke. With the gathering taken out of that build, 3 of 20 seeds had false bounds. [The runs on real processes](time-limit-runs.md).
+
+## A sealed window's top-up after a late round
+
+One later run was 16.9 s stale, at a moment when builds and a second cluster had left its cores no idle time. A round of 6.5 s was followed by a top-up of 3.3 s, for a sealed window of 1.2 million groups.
+In an earlier profile, such reports spent most of their time counting values above a percentile's threshold.
+
+The cube's threads now make those counts after their merge. And after a round of 5.5 s, large sealed windows get no top-up, except after every fourth such round.
+That can delay each step towards a final by three rounds. The two changes were not measured apart. Test, of the second: `SlowRoundTest.afterALateRoundTheNextDoesNotWaitForAPassOverThatWindow`.

@@ -58,7 +58,21 @@ final class OpenAnswerTest {
     }
 
     private void offer(Blur blur, long millis) {
-        var made = new Answer(WINDOW, String.valueOf(millis), false, false, List.of(), List.of(), List.of(), List.of(), new NoRows(), null, List.of(), List.of(), Map.of(), List.of());
+        var made = new Answer(
+                WINDOW,
+                String.valueOf(millis),
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                new NoRows(),
+                null,
+                List.of(),
+                List.of(),
+                Map.of(),
+                List.of());
         var provenance = new AnswerProvenance(WINDOW.start(), false, new TreeMap<>());
         var version = new AnswerVersion(made, provenance, false, millis, AnswerFreshnessCheck.UNLIMITED);
         answer.offer(version, new WindowSites(1, List.of()), blur, LinkConditions.UNKNOWN, at(millis));

@@ -369,6 +369,9 @@ final class FrameScheduler {
         boolean makesWay = channels.active().stream().anyMatch(channel -> channel.isAwaited(now));
         for (Errand errand : errands) {
             boolean isOpen = !errand.outbox().isSealed();
+            if (!isOpen && errand.outbox().hasManyGroups() && timer.putsOffLongWork()) {
+                continue;
+            }
             boolean hasRoom = pace.hasRoom() && (!isOpen || openPace.hasRoom());
             if (errand.urgentBytes() == 0 && (!hasRoom || (makesWay && errand.bytes() > MAKING_WAY_BYTES))) {
                 continue;

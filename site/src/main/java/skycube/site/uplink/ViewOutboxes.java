@@ -18,6 +18,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
 import skycube.site.Cube;
+import skycube.wire.SendThreshold;
 
 /** Holds one view's outboxes, loads them from the cube, and gives them up when memory is short. */
 final class ViewOutboxes {
@@ -157,9 +158,11 @@ final class ViewOutboxes {
             Span window = outbox.window();
             if (outbox.deferredGroups() > 0 && outbox.isSealed() && !outbox.isChanged() && !isLoading(window)) {
                 var borrower = new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
+                List<SendThreshold> thresholds = outbox.thresholdsInForce();
                 outbox.lendGroupsTo(borrower);
                 Supplier<PartialTotals> work = () -> {
                     borrower.mergeDeferred(() -> true);
+                    borrower.prepareCountsFor(thresholds);
                     return PartialTotals.empty(shape);
                 };
                 loads.put(window, new WindowLoad(() -> borrower, WindowLoad.ANY_SIZE, _ -> cube.runAsLoad(work)));

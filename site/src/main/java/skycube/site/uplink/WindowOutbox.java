@@ -123,6 +123,11 @@ final class WindowOutbox {
         return withholding.groups();
     }
 
+    /** Whether a pass over its groups is slow. */
+    boolean hasManyGroups() {
+        return withholding.groups() > MANY_GROUPS;
+    }
+
     long usedAt() {
         return usedAt;
     }
@@ -157,6 +162,23 @@ final class WindowOutbox {
     void mergeDeferred(BooleanSupplier hasTime) {
         withholding.mergeDeferred(isCrowded(), hasTime);
         asked |= deferredGroups() == 0;
+    }
+
+    /** Counts each group's values above those thresholds, which would take the next report seconds. */
+    void prepareCountsFor(List<SendThreshold> expected) {
+        for (SendThreshold threshold : expected) {
+            if (threshold.measure() >= shape.width()) {
+                var _ = selector()
+                        .passesMoreThan(
+                                Integer.MAX_VALUE,
+                                threshold,
+                                withholding.cells().allRows());
+            }
+        }
+    }
+
+    List<SendThreshold> thresholdsInForce() {
+        return thresholds.inForce();
     }
 
     /** From now on it reports only its coverage and caps. Its groups must be loaded again once it is sealed. */

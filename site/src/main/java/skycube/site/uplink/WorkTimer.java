@@ -20,6 +20,12 @@ final class WorkTimer {
      */
     private static final long MERGE_MILLIS = 3_000;
 
+    /** After a round that took this long, the next is overdue already. */
+    private static final long LATE_MILLIS = 5_500;
+
+    /** Work that is put off after late rounds still gets its turn after one in so many. */
+    private static final int LATE_ROUNDS_PER_TURN = 4;
+
     /** A smaller report takes its time mostly for other things than its cells. */
     private static final int LEAST_CELLS = 5_000;
 
@@ -30,6 +36,9 @@ final class WorkTimer {
 
     /** The longest of the last few rounds. */
     private long longRoundMillis;
+
+    /** How many rounds in a row were late, before the present one. */
+    private int lateRounds;
 
     private double millisPerCell;
 
@@ -45,6 +54,7 @@ final class WorkTimer {
 
     /** Call it within a frame. A cube that is behind its log has used up some of the round's time already. */
     void beginRound(long cutAgeMillis) {
+        lateRounds = roundMillis >= LATE_MILLIS ? lateRounds + 1 : 0;
         roundMillis = Math.min(cutAgeMillis, ROUND_MILLIS);
         longRoundMillis -= longRoundMillis / 4;
     }
@@ -70,6 +80,11 @@ final class WorkTimer {
 
     boolean hasRoundTime() {
         return roundMillis + frameMillis() < ROUND_MILLIS;
+    }
+
+    /** Whether work that may take seconds, and for which the 15 s do not run, should wait until after the next round. */
+    boolean putsOffLongWork() {
+        return roundMillis >= LATE_MILLIS && (lateRounds + 1) % LATE_ROUNDS_PER_TURN != 0;
     }
 
     boolean hasMergeTime() {

@@ -100,6 +100,26 @@ final class SlowRoundTest {
         assertThat(withheld().totals()[0] + sentRecords()).isEqualTo(3 * (DOMAINS + HEAVY_RECORDS));
     }
 
+    @Test
+    void afterALateRoundTheNextDoesNotWaitForAPassOverThatWindow() {
+        cube.sealedBefore = 60_000;
+        cube.cutMillis = 6_000;
+        time = 20_000;
+        turn();
+        turn();
+        cube.isQuiet = true;
+        scheduler.poll(_ -> {}, now());
+        cube.background.remove().run();
+
+        turn();
+        assertThat(withheld().caps()[0]).isGreaterThan(1);
+
+        for (int i = 0; i < 12; i++, time += 1_000) {
+            turn();
+        }
+        assertThat(withheld().caps()).as("although every round is late").containsExactly(1);
+    }
+
     private void turn() {
         scheduler.poll(_ -> {}, now());
         scheduler.build(frame, 2_500_000, 150_000, now()).ifPresent(built -> {
