@@ -231,15 +231,17 @@ final class FrameDelivery {
             passedOver = null;
         } else if (passedOver instanceof PassedOver slow) {
             Reader other = otherThan(slow.reader);
-            // Without the relay it has no other way to get frames, so it is tried again as soon as it has the last.
-            boolean isStarved = !other.hubConnection.relays() && slow.reader.acknowledged >= slow.sent;
+            // Without the relay it has no other way to get frames, so it is tried again as soon as it has the last, or
+            // finds a gap.
+            boolean isStarved =
+                    !other.hubConnection.relays() && (slow.reader.acknowledged >= slow.sent || slow.reader.hasGap);
             if (isStarved || other.waitedMillis > SLOW_MILLIS || now.since(slow.since) > PASS_OVER_MILLIS) {
                 passedOver = null;
             }
         } else {
             for (Reader reader : readers) {
                 if (passedOver == null && (isSlower(reader, now) || testsSlowerToReach(reader, now))) {
-                    passedOver = new PassedOver(reader, reader.sent, now.elapsed());
+                    passedOver = new PassedOver(reader, isDirect(reader) ? reader.sent : 0, now.elapsed());
                     reader.hubConnection.abandon(chain);
                 }
             }
