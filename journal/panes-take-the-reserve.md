@@ -4,8 +4,10 @@
 
 **Cause.** A site with full disks writes retained totals so that records can expire. Nothing limited them, though the log needs the same reserve to expire those records.
 
-**Fix.** No pane is written into the last quarter of the reserve. Keeping them out of all of it lost, since a full site could then never expire a record.
+**Fix.** A pane leaves room for one more checkpoint, and 512 kB for the log's entries.
 
-**Cost.** One more system call for each piece of a pane. A minute whose totals need over three quarters of the reserve waits for room.
+At first it left a quarter of the reserve. An independent test then let another program fill the disks beyond that. No roll-up was written, so no record expired, and the site stayed at 507.
 
-**Test.** `FolderPaneStoreTest`.
+**Cost.** Two more system calls for each piece of a pane.
+
+**Tests.** `FolderPaneStoreTest` and `DiskSpaceBudgetTest`.

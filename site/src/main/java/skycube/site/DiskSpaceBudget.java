@@ -5,6 +5,8 @@ import java.nio.file.Path;
 
 /** How a site node shares out its disk. What can be computed again gives way before the reserve is reached. */
 public final class DiskSpaceBudget {
+    private static final long LOG_ENTRIES_BYTES = 1 << 19;
+
     private final Path folder;
     private final long reserveBytes;
 
@@ -24,9 +26,16 @@ public final class DiskSpaceBudget {
         return Math.max(0, freeBytes() - reserveBytes * 5 / 4);
     }
 
-    /** How much more the panes may take. Those that let records expire need the reserve, but the log must have room to expire them. */
-    public long bytesForPanes() {
-        return Math.max(0, freeBytes() - reserveBytes / 4);
+    /**
+     * How much more the panes may take. Records expire only once their panes are written, so those get nearly all of the reserve.
+     * The log needs room for its next checkpoint, and for the entries that expire the records.
+     */
+    public long bytesForPanes(long checkpointBytes) {
+        return bytesForPanes(freeBytes(), checkpointBytes);
+    }
+
+    static long bytesForPanes(long freeBytes, long checkpointBytes) {
+        return Math.max(0, freeBytes - checkpointBytes - LOG_ENTRIES_BYTES);
     }
 
     /** How much of the views' panes should go, so that half as much as the reserve stays free beside it. */

@@ -1,5 +1,6 @@
 package skycube.app.site;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -280,12 +281,13 @@ final class SiteNode {
     }
 
     private SiteCube.Parts cubeParts(SpillFiles spill, DiskSpaceBudget disk) throws IOException {
+        File checkpoint = LogConfig.checkpointFileIn(logFolder(node)).toFile();
         return new SiteCube.Parts(
                 firstSchema,
                 place(),
                 () -> opened.join().records(),
                 () -> opened.join().peersRollUps(),
-                new FolderPaneStore(folder("panes"), disk::bytesForPanes),
+                new FolderPaneStore(folder("panes"), () -> disk.bytesForPanes(checkpoint.length())),
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
                 CubeSettings.defaults().withSpill(spill::mapIfRoomy),

@@ -66,7 +66,11 @@ public record LogConfig(
     }
 
     Path checkpointFile() {
-        return folder.resolve("checkpoint");
+        return checkpointFileIn(folder);
+    }
+
+    public static Path checkpointFileIn(Path logFolder) {
+        return logFolder.resolve("checkpoint");
     }
 
     Member self() {
