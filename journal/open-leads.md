@@ -4,8 +4,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 
 | part | lead |
 | --- | --- |
-| hubs | After a write-off, a stream with `after` from the other hub named that site as missing again. One hub also gave 410 with `after` and 200 without it, for 30 s (history `write-off`, seed 7702) |
-| hubs | A write-off between a query's reads may give hubs of two releases different finals |
 | Kafka | Five rejected records were not kept when a group of 0.2.0 was deleted before a member of 0.3.0 had run |
 | shipper | A link whose targets have the names of months lost a file |
 
