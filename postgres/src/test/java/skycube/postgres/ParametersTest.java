@@ -58,6 +58,7 @@ class ParametersTest {
             round(1.005::numeric, 2), '0.0002'::numeric * 3 = 0.0006, (2 * ?)::numeric(4, 1) AS numeric, 1 AS float; 0.26; 1.01|t|0.5|1
             CAST(sum(bytes) * 0.0002 AS numeric) * ?, CAST(count(*) - 0.5 AS decimal) FROM requests; 2; 1.98|99.5
             round((count(*) * 0.01005)::numeric, 2), (count(*) + ?)::numeric::int, CAST(CAST(count(*) + 0.5 AS numeric) AS int) FROM requests; 0.5; 1.01|101|101
+            floor((count(*) - 99.71)::numeric * ?), round(sum(bytes)::numeric * (sum(bytes) * 10)::numeric) FROM requests; 100; 29|245025000
             sum(bytes) * (?) FROM requests; 1e-4; 0.495
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5

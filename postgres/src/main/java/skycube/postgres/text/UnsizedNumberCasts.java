@@ -53,7 +53,7 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
                 && PgType.named(statement.at(end - 1).value()).equals(Optional.of(type));
     }
 
-    /** Whether the cast to the type at that place is cast to an exact number, or ends the argument of a function that rounds. */
+    /** Whether the cast to the type at that place is cast to an exact number, or stands in the argument of a function that rounds. */
     private boolean isRoundedNext(Statement statement, int place) {
         int depth = statement.has(place - 1, "as") ? 1 : 0;
         int next = endOfType(statement, place) + depth;
@@ -61,7 +61,12 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
                 || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
             return statement.at(next + 1).value().matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
         }
-        return statement.at(next).text().matches("[,)]") && callers.get(depth).matches("round|trunc");
+        // Only the first such cast of a call counts, since the product of two would overflow.
+        boolean rounds = callers.get(depth).matches("round|trunc|floor|ceil(ing)?");
+        if (rounds) {
+            callers.set(depth, "");
+        }
+        return rounds;
     }
 
     private static int endOfType(Statement statement, int place) {
