@@ -26,9 +26,9 @@ import org.duckdb.DuckDBDriver;
 
 /** The child's database, which lies in memory and serves the requests of {@link Protocol}. */
 final class ChildDatabase {
-    /** The disabled optimizer would move a repeated expression out of its {@code try} (journal/try-misses-repeated-expression.md). */
+    /** The disabled optimizers would move a repeated expression, or one before a long IN list, out of its {@code try} (journal/try-misses-repeated-expression.md). */
     private static final String SETTINGS = """
-            SET disabled_optimizers = 'common_subexpressions';
+            SET disabled_optimizers = 'common_subexpressions,in_clause';
             SET temp_directory = ''; SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
             SET allow_community_extensions = false; SET ieee_floating_point_ops = false;
             SET default_null_order = 'nulls_last'; SET TimeZone = 'UTC'; SET Calendar = 'gregorian';
