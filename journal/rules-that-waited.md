@@ -11,6 +11,7 @@
 | A UNION of 16 top lists with distinct counts was refused, which release 0.2 answered | parts that only save bytes used up the query's parts | the query is cut again without them |
 
 The first version called a row sure that a lateral `ORDER BY … LIMIT` had picked by estimates. Such a table now has no bounds.
+An independent test got a false page from a mean of the groups that `IN` or a SEMI JOIN had picked by estimates. That mean now has none either.
 
 **Cost.** A longer stored form for these queries.
 

@@ -113,7 +113,9 @@ class StatementGateTest {
     @Test
     void soItDoesBeforeALongList() throws Exception {
         try (var session = open()) {
-            assertThat(session.query("SELECT s FROM unnest(['7', 'x', '0']) AS t(s) WHERE try(s::INT IN (7, 9, 11, 20, 31, 45, 52))"))
+            assertThat(
+                            session.query(
+                                    "SELECT s FROM unnest(['7', 'x', '0']) AS t(s) WHERE try(s::INT IN (7, 9, 11, 20, 31, 45, 52))"))
                     .containsExactly(List.of("7"));
         }
     }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
@@ -121,6 +122,24 @@ class SureRowsTest {
                 LATERAL (VALUES ('own', n), ('usual', 30) ORDER BY 2 DESC LIMIT 1)""");
 
         assertThat(Oracle.rowsOf(answer)).isNotEmpty().allMatch(Row::maybe);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT domain, count(*) AS n FROM requests WHERE domain IN %s GROUP BY 1)",
+                "(SELECT domain, count(*) AS n FROM requests GROUP BY 1) SEMI JOIN %s USING (domain)"
+            })
+    void aMeanOfGroupsThatEstimatesHavePickedHasNoBounds(String groups) throws Exception {
+        String slow = "(SELECT domain FROM requests GROUP BY 1 HAVING median(latency_us) > 2 * length(domain))";
+        var oracle = new Oracle(300, 1);
+        oracle.sites.blur = new SplittableRandom(1);
+
+        Answer answer = oracle.answer("SELECT avg(n) FROM " + groups.formatted(slow));
+
+        assertThat(Oracle.rowsOf(answer).getFirst().values().getFirst())
+                .isInstanceOfSatisfying(
+                        Row.Bounded.class, mean -> assertThat(mean.low()).isNull());
     }
 
     /** Each has a count named n, in rows that the bounds cannot make sure. */

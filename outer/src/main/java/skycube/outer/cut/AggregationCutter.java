@@ -233,6 +233,7 @@ final class AggregationCutter {
     private Optional<JsonNode> listsAll(ClausePushdown folding, GroupTable main) {
         return Optional.of(syntax.template("_0 IS NOT NULL", main.lastPlace()))
                 .filter(_ -> folding.having().isEmpty()
+                        && !dependsOnOtherReads(filters)
                         && selection.qualify().isEmpty()
                         && selection.limit().isEmpty());
     }

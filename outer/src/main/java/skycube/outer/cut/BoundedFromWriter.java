@@ -87,6 +87,13 @@ final class BoundedFromWriter {
         return writtenTables.stream().map(byTable::get).toList();
     }
 
+    /** Whether a join or WHERE may drop a row of the truth by its estimates. */
+    boolean mayDropTrueRows() {
+        return !matchTests.isEmpty()
+                || !Stream.concat(select.joinConditions().stream(), select.where().stream())
+                        .allMatch(this::isFixed);
+    }
+
     /** Whether a key of the SELECT may change once a row finds its match. */
     boolean hasKeyInDoubt() {
         return select

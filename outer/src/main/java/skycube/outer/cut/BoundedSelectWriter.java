@@ -16,7 +16,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
@@ -99,8 +98,7 @@ final class BoundedSelectWriter {
 
     /** Any row can move a mean either way, so it has bounds only while it is known just which rows count. */
     private Optional<Ends> ofMean(JsonNode value, JsonNode isRowSure) {
-        if (!Stream.concat(select.joinConditions().stream(), select.where().stream())
-                .allMatch(from::isFixed)) {
+        if (from.mayDropTrueRows()) {
             return Optional.empty();
         }
         return Lists.eachOrNone(from.tables(), table -> table.query().listsAll())
