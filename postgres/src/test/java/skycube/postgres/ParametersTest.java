@@ -59,6 +59,7 @@ class ParametersTest {
             CAST(sum(bytes) * 0.0002 AS numeric) * ?, CAST(count(*) - 0.5 AS decimal) FROM requests; 2; 1.98|99.5
             round((count(*) * 0.01005)::numeric, 2), (count(*) + ?)::numeric::int, CAST(CAST(count(*) + 0.5 AS numeric) AS int) FROM requests; 0.5; 1.01|101|101
             floor((count(*) - 99.71)::numeric * ?), round(sum(bytes)::numeric * (sum(bytes) * 10)::numeric) FROM requests; 100; 29|245025000
+            floor(avg(bytes * 0 + 5000001)::numeric) - ?, round(CAST(max(33395.005e0) AS numeric), 2), floor(TRY_CAST(lower('x') AS numeric)) FROM requests; 5000000; 1|33395.01|null
             sum(bytes) * (?) FROM requests; 1e-4; 0.495
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5

@@ -36,11 +36,20 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
                             "'" + token.value() + "' " + statement.at(place + 1).text() + " " + number.exactType()));
         }
         if (isType(statement, place, PgType.NUMERIC) && isRoundedNext(statement, place)) {
-            return Optional.of(new Replacement(endOfType(statement, place), TYPE_BEFORE_ROUNDING));
+            return Optional.of(throughText(statement, place));
         }
         return isType(statement, place, PgType.NUMERIC) || isType(statement, place, PgType.FLOAT8)
                 ? Optional.of(new Replacement(endOfType(statement, place), "DOUBLE "))
                 : Optional.empty();
+    }
+
+    /** DuckDB's own cast of a double to that type adds noise, so that 5000001 becomes 5000000.9999999996. */
+    private Replacement throughText(Statement statement, int place) {
+        if (statement.has(place - 1, "::")) {
+            return new Replacement(endOfType(statement, place), "VARCHAR::" + TYPE_BEFORE_ROUNDING);
+        }
+        callers.removeFirst();
+        return new Replacement(endOfType(statement, place) + 1, "VARCHAR)::" + TYPE_BEFORE_ROUNDING);
     }
 
     /** Whether a cast names that type from that place on, without a precision. */
@@ -57,6 +66,9 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
     private boolean isRoundedNext(Statement statement, int place) {
         int depth = statement.has(place - 1, "as") ? 1 : 0;
         int next = endOfType(statement, place) + depth;
+        if (depth == 1 && !(callers.getFirst().equals("cast") && statement.has(next - 1, ")"))) {
+            return false;
+        }
         if (statement.has(next, "::")
                 || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
             return statement.at(next + 1).value().matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
