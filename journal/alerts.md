@@ -48,4 +48,4 @@ A review found the second judge too lenient. It let a site that had delivered th
 
 ## What remains
 
-See [hubs that are apart](hubs-apart-end-live-page.md#what-remains).
+See [hubs that are apart](hubs-apart-end-live-page.md).
