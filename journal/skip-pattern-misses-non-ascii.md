@@ -4,6 +4,6 @@
 
 **Cause.** Lines are matched as bytes, and the pattern was not.
 
-**Fix.** The pattern is read as bytes too. Such a letter is thus several characters, which matters within `[…]` and before a quantifier.
+**Fix.** Lines are decoded for such a pattern. The first fix read the pattern as bytes instead, and an independent test showed that it broke `µ?s` and `[^§]`.
 
 **Test.** `FormatResolverTest.aPatternMayHaveLettersBeyondAscii`.

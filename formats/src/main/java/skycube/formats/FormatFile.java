@@ -1,8 +1,5 @@
 package skycube.formats;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +86,7 @@ final class FormatFile {
         var mapping = new FieldMapping(asWritten.columns().stream()
                 .map(column -> fitted(column, layout))
                 .toList());
-        Optional<Pattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
+        Optional<LinePattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
         var format = new MappedFormat(settings.toString(), layout, skip, mapping, delay());
         return settings.get("envelope") instanceof String member ? new JsonWrappedFormat(member, format) : format;
     }
@@ -133,13 +130,13 @@ final class FormatFile {
             String[] words = choice.strip().split("\\s+", 2);
             if (words.length < 2) {
                 throw new FormatException(name + " needs a unit and a field, as in `text host`");
-            } else if (words[1].matches(".*\\s#.*")) {
-                throw new FormatException(
-                        "a comment needs a line of its own, but found %s = %s".formatted(name, choices));
             } else if (words[0].equals("default")) {
                 otherwise = words[1].matches("\\d{1,18}")
                         ? Long.valueOf(words[1])
                         : words[1].equals("null") ? null : words[1];
+            } else if (words[1].matches(".*\\s#.*")) {
+                throw new FormatException(
+                        "a comment needs a line of its own, but found %s = %s".formatted(name, choices));
             } else {
                 sources.add(
                         new FieldMapping.Source(named(Unit.values(), words[0]), List.of(words[1].split("\\s+", -1))));
@@ -159,10 +156,9 @@ final class FormatFile {
         return constants[words.indexOf(word)];
     }
 
-    /** Lines are matched with a character for each byte, since they need not be valid UTF-8. */
-    private static Pattern pattern(String regex) {
+    private static LinePattern pattern(String regex) {
         try {
-            return Pattern.compile(new String(regex.getBytes(UTF_8), ISO_8859_1), Pattern.DOTALL);
+            return new LinePattern(regex);
         } catch (PatternSyntaxException e) {
             throw new FormatException(e.getDescription() + " in " + regex);
         }

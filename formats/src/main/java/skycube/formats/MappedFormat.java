@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
  *
  * @param skip matches the lines that a server writes beside its requests
  */
-record MappedFormat(String description, LineLayout layout, Optional<Pattern> skip, FieldMapping mapping, Duration delay)
+record MappedFormat(
+        String description, LineLayout layout, Optional<LinePattern> skip, FieldMapping mapping, Duration delay)
         implements LineFormat {
     private static final Pattern WORD = Pattern.compile("\\w{2,}");
 
@@ -32,7 +33,7 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
     @Override
     public Set<String> fieldsOfMessages() {
         return skip.filter(_ -> layout instanceof JsonLayout).stream()
-                .flatMap(pattern -> WORD.matcher(pattern.pattern()).results())
+                .flatMap(pattern -> WORD.matcher(pattern.pattern().pattern()).results())
                 .map(MatchResult::group)
                 .collect(Collectors.toSet());
     }
@@ -51,8 +52,7 @@ record MappedFormat(String description, LineLayout layout, Optional<Pattern> ski
     public ParsedLine parseText(byte[] text) {
         var line = new String(text, ISO_8859_1);
         try {
-            if (skip.isPresent()
-                    && skip.get().matcher(new RegexReadLimiter(line)).lookingAt()) {
+            if (skip.isPresent() && skip.get().matcher(line).lookingAt()) {
                 layout.onSkipped(line);
                 return new ParsedLine.NoRequest();
             }

@@ -118,8 +118,13 @@ class FormatResolverTest {
 
     @Test
     void aPatternMayHaveLettersBeyondAscii() {
-        LineFormat format = new FormatFile("like = nginx\nskip = .*/prüfung").toFormat();
+        LineFormat format = new FormatFile("""
+                layout = regex (?<t>\\d+)§(?<p>[^§]*)§\\dµ?s
+                skip = .*/pr[uü]fung
+                ts = time t
+                path = text p""").toFormat();
 
+        assertThat(read(format, "1799082005§/ç§2s")).contains("\"/ç\"");
         assertThat(format.parse("GET /prüfung".getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
     }
 
