@@ -11,3 +11,4 @@
 **Tests.** Ten cases of `EasilyMissedLinesTest`, which all fail without the fix.
 
 A second independent test found three more silent cases: another language's month as a folder, AM and PM, and a last known target that is gone and had another word. The shipper now asks in each, and each is among those tests.
+A third showed that this went too far. `shop.am-DATE.log` took in `shop.pm-DATE.log`, and a link from `blue.log` to `green.log` asked about an old `error.log`. So AM and PM count only behind an hour, and a target that is gone brings a question only among names with numbers.

@@ -187,6 +187,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
                 "12-30-2026 12-31-2026 01-01-2027",
                 "30-Jan-2027 31-Jan-2027 01-Feb-2027",
                 "31Dec2026 01Jan2027 02Jan2027",
+                "08-01-2027-11AM 08-01-2027-01PM 09-01-2027-09AM",
                 "March-31-2027 April-01-2027 April-02-2027"
             })
     void theFilesOfALinkAreAlsoFoundIfTheirDatesEndWithTheYear(String dates) throws Exception {
@@ -215,8 +216,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
                 "Mo Di Mi",
                 "30-Okt 31-Okt 01-Nov",
                 "01-01-27 15-01-27 02-02-27",
-                "2026/Dez/30 2026/Dez/31 2027/Jan/01",
-                "08-11AM 08-01PM 09-09AM"
+                "2026/Dez/30 2026/Dez/31 2027/Jan/01"
             })
     void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
         turnLinkThrough(names);
@@ -249,6 +249,17 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         Files.delete(log.resolveSibling("access-30-Dez.log"));
 
         assertThatThrownBy(this::ship).hasMessageContaining("access-31-Dez.log");
+    }
+
+    @Test
+    void aLinkBetweenUndatedFilesBringsNoQuestionAboutAnOlderNeighbour() throws Exception {
+        Files.writeString(log.resolveSibling("access-errors.log"), "other\n");
+        turnLinkThrough("blue green");
+        Files.delete(log.resolveSibling("access-blue.log"));
+
+        ship();
+
+        assertAllSavedAndNoMore();
     }
 
     @Test

@@ -151,11 +151,15 @@ public final class MissedSymlinkTargetFinder {
         boolean endedLater = endedBetween && modifiedMicros(file) >= leftMicros;
         // Numbers that start over, as the hours of a day do, say nothing of what lies between.
         boolean startsOver = hasOneShape && rising.isEmpty();
+        boolean mayBeDatedInWords = rising.isEmpty()
+                && Stream.of(before, file.path(), now)
+                        .allMatch(path ->
+                                shapeOf(requireNonNull(path.getFileName())).contains("#"));
         boolean mayBeTarget = (startsOver && endedLater)
                 || (livedBetween && !between.isEmpty())
                 || (endedLater
                         && livedBetween
-                        && (leftMicros != Long.MIN_VALUE || rising.isEmpty())
+                        && (leftMicros != Long.MIN_VALUE || mayBeDatedInWords)
                         && hasSharedNumbers(file.path()));
         return (isNamedAlike || mayBeTarget)
                 && whenUnsure.decide(
