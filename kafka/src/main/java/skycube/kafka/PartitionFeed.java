@@ -137,7 +137,7 @@ final class PartitionFeed {
     void cutBatch(long batchBytes, boolean isDue) {
         if (request == null && obstacle == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
             long end = buffer.endOfBatch(batchBytes);
-            progress = progress.withBatchTo(end, buffer.countBefore(end));
+            progress = progress.withBatchTo(end, buffer.countBefore(end), sender.formatHash());
         }
     }
 

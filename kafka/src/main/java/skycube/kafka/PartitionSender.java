@@ -76,6 +76,10 @@ final class PartitionSender {
         batchEndAtSite = new SiteCounter(producer + "-batch", sender);
     }
 
+    int formatHash() {
+        return format.description().hashCode();
+    }
+
     /** Takes the lease, and finds where to go on. */
     Outcome resume(Progress committed) throws InterruptedException {
         if (committed.isFromMember() && !committed.site().equals(site)) {
@@ -179,8 +183,9 @@ final class PartitionSender {
                 return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
             }
             boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.mayBeCompacted();
+            boolean hadOtherFormat = progress.batchRecords() > 0 && progress.batchFormat() != formatHash();
             return conflict.asPartOfSavedBatch()
-                    .filter(_ -> !isWhole || wasCompacted)
+                    .filter(_ -> (!isWhole || wasCompacted) && !hadOtherFormat)
                     .map(receipt -> new Outcome(
                             after,
                             taken.records().size(),

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the leader epoch of the record before {@code done}, by which a broker tells whether it has lost that record
  * @param headers what {@link PartitionHeaders} knows of the lines before {@code done}
  * @param batchRecords how many records the batch had when it was cut, or 0 if that is not known
+ * @param batchFormat a hash of the format that it was read in, if its number of records is known
  */
-record Progress(long done, long batchEnd, String site, int epoch, List<String> headers, int batchRecords) {
+record Progress(
+        long done, long batchEnd, String site, int epoch, List<String> headers, int batchRecords, int batchFormat) {
     /** The group has only been given a place to start. */
     static final String UNREAD = "?";
 
@@ -32,10 +34,11 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
     private static final int MAX_HEADER_CHARS = 3_900;
 
     private static final Pattern METADATA = Pattern.compile(
-            "skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?: (\\d{1,9}))?(?:\t(.+))?)?", Pattern.DOTALL);
+            "skycube (\\d{1,18}) ([^\t]+)(?:\t([^\t]+)\t(-?\\d{1,9})(?: (\\d{1,9}) (\\p{XDigit}{1,8}))?(?:\t(.+))?)?",
+            Pattern.DOTALL);
 
     Progress(long done, long batchEnd, String site, int epoch, List<String> headers) {
-        this(done, batchEnd, site, epoch, headers, 0);
+        this(done, batchEnd, site, epoch, headers, 0, 0);
     }
 
     /** An offset into an earlier topic of the same name counts as none. */
@@ -55,8 +58,9 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
                 Long.parseLong(words.group(1)),
                 words.group(2),
                 words.group(4) instanceof String epoch ? Integer.parseInt(epoch) : NO_EPOCH,
-                words.group(6) instanceof String headers ? List.of(headers.split("\t", -1)) : List.of(),
-                words.group(5) instanceof String count ? Integer.parseInt(count) : 0);
+                words.group(7) instanceof String headers ? List.of(headers.split("\t", -1)) : List.of(),
+                words.group(5) instanceof String count ? Integer.parseInt(count) : 0,
+                words.group(6) instanceof String hash ? Integer.parseUnsignedInt(hash, 16) : 0);
     }
 
     static Progress at(long offset, String site) {
@@ -70,7 +74,7 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
                     .append(topicId)
                     .append('\t')
                     .append(epoch)
-                    .append(batchRecords > 0 ? " " + batchRecords : "");
+                    .append(batchRecords > 0 ? " " + batchRecords + " " + Integer.toHexString(batchFormat) : "");
             String all = String.join("\t", headers);
             if (!all.isEmpty() && all.length() <= MAX_HEADER_CHARS) {
                 metadata.append('\t').append(all);
@@ -93,18 +97,18 @@ record Progress(long done, long batchEnd, String site, int epoch, List<String> h
     }
 
     Progress withBatchTo(long end) {
-        return withBatchTo(end, 0);
+        return withBatchTo(end, 0, 0);
     }
 
-    Progress withBatchTo(long end, int records) {
-        return new Progress(done, end, site, epoch, headers, records);
+    Progress withBatchTo(long end, int records, int format) {
+        return new Progress(done, end, site, epoch, headers, records, format);
     }
 
     Progress withSite(String other) {
-        return new Progress(done, batchEnd, other, epoch, headers, batchRecords);
+        return new Progress(done, batchEnd, other, epoch, headers, batchRecords, batchFormat);
     }
 
     Progress withHeaders(List<String> others) {
-        return new Progress(done, batchEnd, site, epoch, others, batchRecords);
+        return new Progress(done, batchEnd, site, epoch, others, batchRecords, batchFormat);
     }
 }

@@ -247,6 +247,19 @@ class PartitionFeedTest {
         assertThat(second.rejected()).map(RejectedRecord::origin).as("kept").containsExactly("edge-0@2");
     }
 
+    @Test
+    void notSoIfItWasSavedInAnotherFormat() throws InterruptedException {
+        PartitionFeed feed =
+                resumed(Progress.of(Progress.at(0, "fra").withBatchTo(3, 3, -7).toOffset("id"), "id"));
+        feed.onDeletedBefore(1);
+        feed.onFetched(List.of(recordAt(1), recordAt(2)), new OffsetAndMetadata(3));
+        reply = new RetryingSender.Reply(409, "{\"newest_sequence\": 3, \"rejected_count\": 0}", 0);
+
+        commitAndSend(feed);
+
+        assertThat(feed.progress().done()).isLessThan(3);
+    }
+
     private PartitionFeed resumed(Progress committed) throws InterruptedException {
         var site = new RetryingSender.Destination() {
             @Override

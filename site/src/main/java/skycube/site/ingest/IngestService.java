@@ -130,7 +130,7 @@ public final class IngestService {
                     rejectedLines.add(parsed, request.source(), now.millis());
                     return switch (outcome) {
                         case Receipt receipt -> finish(request, receipt, body, parsed);
-                        case Conflict conflict -> withBadLinesOf(body, request.format(), conflict);
+                        case Conflict conflict -> withBadLinesOf(request, body, conflict);
                         default -> outcome;
                     };
                 }
@@ -213,8 +213,10 @@ public final class IngestService {
     }
 
     /** A producer whose source has lost part of a saved batch cannot repeat it, and must still learn which of the other lines were bad. */
-    private Conflict withBadLinesOf(RequestBody body, Format format, Conflict conflict) throws BodyException {
+    private Conflict withBadLinesOf(Request request, RequestBody body, Conflict conflict) throws BodyException {
+        Format format = request.format();
         if (format == Format.BINARY
+                || request.syntax().mapping() != null
                 || !(conflict.ofSameNumber() instanceof Receipt saved
                         && saved.parseAgainIn() instanceof ParseContext first)) {
             return new Conflict(conflict.newestSequence());
@@ -222,6 +224,9 @@ public final class IngestService {
         SiteTime then = timeOf(first).rejectingFrom(clock.get().rejectsFrom());
         ParsedBody parsed =
                 body.parseAsSaved(format, siteSchema.afterGaining(first.gainedFields()), then, Integer.MAX_VALUE);
+        if (parsed.batch().size() > saved.saved() || parsed.badLineCount() > saved.rejectedCount()) {
+            return new Conflict(conflict.newestSequence()); // It is no part of that batch.
+        }
         return new Conflict(
                 conflict.newestSequence(),
                 withBadLinesOf(parsed, new Receipt(0, 0, 0, 0, List.of(), parsed.badLineCount())));

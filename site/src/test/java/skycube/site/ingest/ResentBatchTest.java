@@ -111,6 +111,7 @@ class ResentBatchTest {
         assertThat(requireNonNull(conflict.ofSameNumber()).rejected())
                 .map(Rejection::line)
                 .containsExactly(2, 3);
+        assertThat(take("edge", 1, part + "\n" + BAD, Format.NDJSON)).isEqualTo(new Conflict(1));
         assertThat(take("edge", 0, part, Format.NDJSON)).isEqualTo(new Conflict(1));
     }
 
