@@ -3,6 +3,7 @@ package skycube.outer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -15,6 +16,7 @@ import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.RecordConditions;
 import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 
@@ -63,12 +65,19 @@ public final class OneTimeSqlRunner {
 
     /** Which records lie behind the rows of a question that {@link #describe} takes. */
     public RecordConditions conditionsOf(OneTimeQuestion question) throws InterruptedException {
+        return conditionsOf(question, _ -> false);
+    }
+
+    /** @param isHidden such a table counts as one that does not exist */
+    public RecordConditions conditionsOf(OneTimeQuestion question, Predicate<TableName> isHidden)
+            throws InterruptedException {
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         if (plan.isPresent()) {
             return RecordConditions.of(plan.get());
         }
         try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
-            return QueryCutter.conditionsOf(session, schema, catalog, question.sql(), endOf(question));
+            TableCatalog visible = name -> isHidden.test(name) ? Optional.empty() : catalog.find(name);
+            return QueryCutter.conditionsOf(session, schema, visible, question.sql(), endOf(question));
         }
     }
 

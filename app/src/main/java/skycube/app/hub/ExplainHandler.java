@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.app.answers.SqlRequestParser;
 import skycube.app.http.HttpCall;
@@ -17,11 +17,11 @@ import skycube.app.http.Problem;
 import skycube.app.topology.ConfigValueReader;
 import skycube.hub.model.QueryExplanation;
 import skycube.hub.model.QueryRequest;
-import skycube.outer.Lookups;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.RecordConditions;
+import skycube.outer.cut.TableName;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.outer.tree.UnsupportedQueryException;
 import skycube.wire.QueryDefinition;
@@ -64,17 +64,15 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
     }
 
     private RecordConditions conditionsOf(QueryDefinition query, ReaderScope scope) throws InterruptedException {
-        String text = query.sql().toLowerCase(Locale.ROOT);
-        boolean namesNewerLookup = sql.lookups().all().stream()
-                .map(Lookups.Version::upload)
-                .anyMatch(upload -> upload.createdAt() > query.createdAt() && text.contains(upload.name()));
+        Predicate<TableName> isNewer = name -> sql.lookups()
+                .named(name)
+                .filter(lookup -> lookup.upload().createdAt() > query.createdAt())
+                .isPresent();
         var question = new OneTimeQuestion(query.sql(), OptionalLong.empty(), OptionalLong.empty(), 0);
         try {
-            return namesNewerLookup
-                    ? RecordConditions.UNKNOWN
-                    : sql.oneTime(scope).conditionsOf(question);
+            return sql.oneTime(scope).conditionsOf(question, isNewer);
         } catch (UnsupportedQueryException _) {
-            return RecordConditions.UNKNOWN; // Its lookup has been deleted.
+            return RecordConditions.UNKNOWN; // Its lookup has been replaced or deleted.
         }
     }
 
