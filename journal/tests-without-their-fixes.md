@@ -26,3 +26,24 @@ On 67058010, with all but the last two undone at once. Every test failed.
 | A member that has moved says nothing | `KafkaSourceTest` |
 
 The share of exports had no test at a node until this check.
+
+## The alerts
+
+An independent test did the same for these. It did not undo `MissedFinalsFollower`.
+
+| bug | undone | what fails |
+| --- | --- | --- |
+| late-windows-restart-for | a late window does not move `since` | `AnswerOrderTest`, `RuleStateTest.theWaitDoesNotRun…` |
+| the same | runs are dropped | `AnswerOrderTest` |
+| the same | a late page does not last | `AlertOutboxTest.aPageForAWindowThatCameLate…` |
+| for-outlasts-clean-windows | an older clean window is ignored | `RuleStateTest.norDoesItKeepAPageFromEnding`. The other named test, `aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait`, passes |
+| ratio-rule-with-lookup-is-silent | a product is unknown | `RuleTraitsTest`, 7 cases |
+| rule-added-in-outage-never-fires | the fix | `WholeAnswersTest.aQueryThatIsAdded…` |
+| distinct-rule-silent-in-flood | HAVING is never sure | `SureRowsTest`, 13 |
+| percentile-rule-waits-for-final | no ends | `SureRowsTest`, 6 |
+| low-traffic-rule-pages-falsely | coalesce is steady | `RuleTraitsTest`, 6 |
+| rule-merges-its-groups | hidden groups; stars | `RuleTraitsTest`, 6; 4 |
+| returning-hub-ends-live-page | the fix | `AlertOutboxTest.norDoesAHubThatComesBack…` |
+| refused-end-is-never-sent-again | the fix | `AlertOutboxTest.aRefusedEndGoesAgain…` |
+| hubs apart revive; end a page | the fix | 6; 1 of the hub's alert tests |
+| equal rows; true of no records | the fix | 3; 1 of the hub's alert tests |
