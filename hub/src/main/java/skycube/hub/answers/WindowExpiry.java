@@ -1,5 +1,6 @@
 package skycube.hub.answers;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,9 @@ final class WindowExpiry {
      * covers the hours of 400 days.
      */
     private static final int MAX_EARLY_WINDOWS = 10_000;
+
+    /** Nor do they reach further back than sites keep their hours by default. */
+    private static final long MAX_EARLY_MILLIS = Duration.ofDays(400).toMillis();
 
     private static final AnswerReply.Expired GONE =
             new AnswerReply.Expired("the sites no longer keep that window's records, or its final answer"
@@ -92,9 +96,10 @@ final class WindowExpiry {
 
     /** The query's windows that ended by this time have expired, or are made only if somebody reads them. */
     long keptFrom(LiveQueryState query) {
+        long earlyMillis =
+                Math.min(MAX_EARLY_MILLIS, MAX_EARLY_WINDOWS * query.windows().slide());
         long time = query.keepsAllAt(sealed())
-                ? Math.min(sealed(), query.definition().createdAt())
-                        - MAX_EARLY_WINDOWS * query.windows().slide()
+                ? Math.min(sealed(), query.definition().createdAt()) - earlyMillis
                 : sealed();
         return Math.max(time - query.sharedPlan().finalsMillis(), query.expiredBy());
     }
