@@ -6,9 +6,10 @@
 
 **Cause.** The restored site has forgotten its votes. If the other voters in reach are no quorum, all that had ended at a hub's last reboot counts as claimed.
 
-**Fix.** For the restored site, that assumed claim ends at its start on the old disks. The lost history had ended by then, and no hub makes a final from the new one until both have followed it.
-The limit is dropped if the hub had heard a later seal, since the restored clocks were then slow.
+**A fix that was undone.** The assumed claim ended at the restored site's start, unless the hub had heard a later seal. The tester's script passed.
+But a review found two histories in which the other hub has a later final, and then loses its disk: the restored machines' clocks are slow, or the old machines still run.
+That window would be made anew with other rows. The time at which this hub first refused the site would cover only the first. A 410 is the lesser harm.
 
-Windows from before the restore can still be 410, as [the manual](../docs/fleet.md#finals-that-only-one-hub-has) says.
+What could still be tried is to have `accept-loss` wait for a quorum of sound voters, where the fleet has one. That does nothing for one or two sites.
 
-**Test.** `WindowsSparedByAWriteOffTest.anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore`.
+**Test.** `WindowsSparedByAWriteOffTest.anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore` is expected to fail.

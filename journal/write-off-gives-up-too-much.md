@@ -5,7 +5,6 @@
 | seed | cause | fix | why it is safe |
 | --- | --- | --- | --- |
 | 4001531 | A hub dated its reboot for good once the other hub's clock agreed. Both were wrong | The sites' time corrects it once | A hub that hears the sites first has always gone by them |
-| 4001531 again | The one site in reach had a wrong clock too. Its seal lagged, and so fitted the hub's fast clock | A date in the future becomes the present, once a leader's clock agrees with the hub's | The loss has happened by then |
 | 4001636 | An emptied hub was restarted, learnt of a change that it had forgotten, and took that for a second loss of its disk | The first date stands while the hub is still in doubt | A hub in doubt sends no claim, so none can have been lost since |
 | 5000564 | A site had stopped 4 s before a claim, and still seemed in reach. Six sites were behind, a claim names five, and names broke the tie | A claim prefers the sites whose seals are behind | Any choice of sites is safe |
 
@@ -13,4 +12,7 @@ A wrong guess at the third: a test that emptied the hubs before the write-off pa
 
 The limit of five stays, and [the manual](../docs/fleet.md#finals-that-only-one-hub-has) has it.
 
-**Tests.** The four of `WindowsSparedByAWriteOffTest`. Each failed without its fix.
+Seed 4001531 later failed again. The one site in reach had a wrong clock too, and its lagging seal fitted the hub's fast clock. Moving a date in the future back to the present mended that, and was undone:
+two slow clocks could then move a right date back, and a final could be made twice.
+
+**Tests.** `WindowsSparedByAWriteOffTest`. Three of its tests failed without these fixes. `alsoIfTheSitesClocksWereTooWrongAtThatRebootToCorrectTheHubs` is expected to fail.

@@ -89,14 +89,12 @@ final class ClaimCarryOver {
 
     /**
      * A hub that lost its disk may have made claims that only the unheard voters have. But each of two voters has every claim of a
-     * window in which it counts, and a restored site is in no final since its restore.
+     * window in which it counts.
      */
     private FinalWindowClaims ofLostDisks(long lostAt, List<String> trusted) {
         Fleet fleet = active.get();
 
         var spared = new TreeMap<String, Long>();
-        fleet.voters()
-                .forEach(voter -> links.membership().lostHistoryEndsBy(voter).ifPresent(end -> spared.put(voter, end)));
         if (fleet.voters().size() == 2) {
             trusted.forEach(voter -> spared.put(voter, FinalsFrontier.NEVER));
         }

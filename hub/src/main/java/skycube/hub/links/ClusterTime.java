@@ -149,12 +149,6 @@ public final class ClusterTime {
         return !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
     }
 
-    /** Whether a site's leader has the time of this machine's clock. */
-    boolean isSharedByALeader(Now now) {
-        return opinions(now).stream()
-                .anyMatch(opinion -> opinion.isLeaderCredible() && opinion.leaderAgreesWith(now.wall()));
-    }
-
     /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
     public void noteSeals(Now now) {
         long[] seals = receivers.stream()

@@ -84,10 +84,6 @@ public final class HubDiskLossTimes {
             isVouchedFor = time.isVouchedFor(now);
             start = time.isBySites(now) ? null : start;
         }
-        // A loss cannot lie in the future, so it was dated by wrong clocks. It has happened by now at the latest.
-        if (own > now.wall() + 2 * SiteClockEstimate.TOLERANCE_MILLIS && time.isSharedByALeader(now)) {
-            save(now.wall() + SiteClockEstimate.TOLERANCE_MILLIS, otherHubs);
-        }
         announcement.keepTold(new DiskLostAt(own), now);
     }
 

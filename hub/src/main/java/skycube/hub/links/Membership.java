@@ -13,7 +13,6 @@ import skycube.wire.Connection;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
-import skycube.wire.LogHistory.Epoch;
 import skycube.wire.Message;
 import skycube.wire.PeerMessage;
 import skycube.wire.Session;
@@ -98,22 +97,6 @@ public final class Membership {
         return window.end() > finalsHeldAfter(site).orElse(Long.MAX_VALUE)
                 && windowStore.knownLog(site).history().epochs().stream()
                         .anyMatch(epoch -> epoch.beganOnCopies() && window.end() <= epoch.startMillis());
-    }
-
-    /**
-     * If the site is refused after a start on disks that may be old, no final that counts it ends later than this. The lost history ended
-     * before that start, and the other hub makes no final from the new one until this hub has followed it.
-     */
-    public OptionalLong lostHistoryEndsBy(String site) {
-        return sites.get(site).fork().stream()
-                .flatMap(fork -> fork.log().epochs().reversed().stream())
-                .filter(Epoch::beganOnCopies)
-                .limit(1)
-                .filter(start -> !windowStore.knownLog(site).history().epochs().contains(start))
-                .mapToLong(Epoch::startMillis)
-                // A later seal shows that the restored clocks were slow, or that the lost history went on.
-                .filter(time -> windowStore.newestSealOf(site) <= time)
-                .findFirst();
     }
 
     /** Why the hub takes no frames of that site for now, if it takes none. */

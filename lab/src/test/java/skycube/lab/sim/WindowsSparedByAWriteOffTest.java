@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 
 /** Windows that can have had no final with a lost site become final without it, although hubs have lost their disks. */
 @Execution(CONCURRENT)
@@ -44,6 +45,7 @@ class WindowsSparedByAWriteOffTest {
     }
 
     @Test
+    @KnownBug(value = "wrong clocks have dated the reboot too late", failsWith = "the window after the reboot")
     void alsoIfTheSitesClocksWereTooWrongAtThatRebootToCorrectTheHubs() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
@@ -68,6 +70,7 @@ class WindowsSparedByAWriteOffTest {
     }
 
     @Test
+    @KnownBug(value = "nothing proves when the lost history ended", failsWith = "the window after the restore")
     void anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
         hubs.put(EAST, "all", COUNT);
