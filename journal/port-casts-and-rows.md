@@ -8,7 +8,7 @@
 
 **Fix.** `UnsizedNumberCasts` keeps a constant's digits, and makes any other value a double. `RowComparisons` spells a comparison of rows out by their members.
 
-An independent test broke the first version three ways. `CAST(sum(bytes) * 0.00008 AS numeric)` took the last operand's type, and was 0. A double lost the tie in `round((…)::numeric, 2)`, so a value that is rounded next is now a decimal. It goes through its text, since a second test showed that the direct cast made `floor(avg(bytes)::numeric)` one too low.
+An independent test broke the first version three ways. `CAST(sum(bytes) * 0.00008 AS numeric)` took the last operand's type, and was 0. A double lost the tie in `round((…)::numeric, 2)`, so a value that is rounded next is now a decimal. It goes through its text, since a second test showed that the direct cast made `floor(avg(bytes)::numeric)` one too low. It has 12 places, since 15 kept the error of `58.0 / 200 * 100`.
 And 300 pairs under IN became too many tests, so a long list of plain texts is left alone.
 
 **Cost.** A computed value has 15 digits under `::numeric`, where PostgreSQL has all.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.testing.KnownBug;
 
 /** A parameter means what it means to PostgreSQL. The records' bytes are 0 to 99, and come to 4,950. */
 @Timeout(120)
@@ -60,6 +61,7 @@ class ParametersTest {
             round((count(*) * 0.01005)::numeric, 2), (count(*) + ?)::numeric::int, CAST(CAST(count(*) + 0.5 AS numeric) AS int) FROM requests; 0.5; 1.01|101|101
             floor((count(*) - 99.71)::numeric * ?), round(sum(bytes)::numeric * (sum(bytes) * 10)::numeric) FROM requests; 100; 29|245025000
             floor(avg(bytes * 0 + 5000001)::numeric) - ?, round(CAST(max(33395.005e0) AS numeric), 2), floor(TRY_CAST(lower('x') AS numeric)) FROM requests; 5000000; 1|33395.01|null
+            floor((29.0 / count(*) * ?)::numeric), ceil((7.0 / count(*) * 100)::numeric) FROM requests; 100; 29|7
             sum(bytes) * (?) FROM requests; 1e-4; 0.495
             sum(bytes) * ?::numeric, sum(bytes) * CAST(? AS float) FROM requests; 0.0002 1001.25; 0.99|4956187.5
             sum(bytes) > ?, coalesce(nullif(sum(bytes), 4950), ?) FROM requests; 4949.6 0.5; t|0.5
@@ -87,6 +89,16 @@ class ParametersTest {
         try (var connection = port.connect(UNTYPED);
                 var statement = connection.prepareStatement("SELECT " + sql)) {
             assertThat(run(statement, (Object[]) values.split(" "))).containsExactly(row);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "DuckDB divides in doubles", failsWith = "28")
+    void aQuotientOfNumericsIsExact() throws SQLException {
+        try (var connection = port.connect(UNTYPED);
+                var statement =
+                        connection.prepareStatement("SELECT floor(29::numeric / count(*) * 100) FROM requests")) {
+            assertThat(run(statement)).containsExactly("29");
         }
     }
 

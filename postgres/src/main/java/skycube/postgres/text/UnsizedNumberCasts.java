@@ -13,7 +13,7 @@ import skycube.postgres.protocol.PgType;
  */
 final class UnsizedNumberCasts implements TokenRewriteRule {
     /** A value that is rounded next must keep a tie such as 1.005, which no double has. This type would soon overflow in a product. */
-    private static final String TYPE_BEFORE_ROUNDING = "DECIMAL(38,15) ";
+    private static final String TYPE_BEFORE_ROUNDING = "DECIMAL(38,12) ";
 
     /** For each open parenthesis, the innermost first, the word before it. */
     private final List<String> callers = new ArrayList<>(List.of("", ""));
