@@ -16,7 +16,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.SharedCapacity;
 
 /** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
 public final class DuckDbPool implements DuckDbSessions, AutoCloseable {

@@ -53,7 +53,7 @@ class LayeringTest {
                 .whereLayer("sql")
                 .mayOnlyAccessLayers("cube")
                 .whereLayer("duckdb")
-                .mayNotAccessAnyLayer()
+                .mayOnlyAccessLayers("cube")
                 .whereLayer("postgres")
                 .mayOnlyAccessLayers("duckdb")
                 .whereLayer("wire")

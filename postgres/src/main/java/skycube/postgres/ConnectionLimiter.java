@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.SqlState;
 
 /** Counts the open connections against their limits. A <em>stranger</em> is one that has yet to show a token. Safe for any thread. */

@@ -10,8 +10,8 @@ import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.SharedCapacity;
 import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
 

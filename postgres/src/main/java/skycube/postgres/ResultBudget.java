@@ -1,6 +1,6 @@
 package skycube.postgres;
 
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.postgres.protocol.SqlState;
 
 /** One owner's view of the heap that all sessions' statements and portals may hold, with the rows that their clients have yet to read. Safe for any thread. */

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.SharedCapacity;
+import skycube.cube.OwnerShare;
 import skycube.cube.View;
 import skycube.cube.aggregate.LikeMatcher;
 
@@ -55,7 +55,7 @@ public final class ConditionBudget {
      * Says why there is no room for one more view, if there is none. One that adds nothing always has room.
      *
      * @param present the views of the queries so far, in any order and with repeats
-     * @param ofOwner those of them that the same token has asked for. It gets only its {@linkplain SharedCapacity share}
+     * @param ofOwner those of them that the same token has asked for. It gets only its {@linkplain OwnerShare share}
      */
     public static Optional<String> refusal(Stream<View> present, Stream<View> ofOwner, View wanted) {
         if (!isCostly(ConditionLimits.of(wanted))) {
@@ -76,12 +76,12 @@ public final class ConditionBudget {
                 .forEach(own::add);
         long tests = budget.worst(load -> load.tests);
         long passes = budget.worst(load -> load.passes);
-        if (passes > passesBefore && !SharedCapacity.allows(own.worst(load -> load.passes), passes, MAX_PASSES)) {
+        if (passes > passesBefore && !OwnerShare.allows(own.worst(load -> load.passes), passes, MAX_PASSES)) {
             return Optional.of(
                     "the LIKE patterns of all queries together would need %d passes over a record's texts, and may need %d"
                             .formatted(passes, MAX_PASSES));
         }
-        return tests > testsBefore && !SharedCapacity.allows(own.worst(load -> load.tests), tests, MAX_TESTS)
+        return tests > testsBefore && !OwnerShare.allows(own.worst(load -> load.tests), tests, MAX_TESTS)
                 ? Optional.of("the queries with over %d tests would together make %d for a record, and may make %d"
                         .formatted(FREE_TESTS, tests, MAX_TESTS))
                 : Optional.empty();

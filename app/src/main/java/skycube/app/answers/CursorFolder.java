@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import skycube.cube.FileOperations;
 import skycube.cube.NumberedKeySet;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 
 /**
  * The folder for the revisions that cursors hold. A node cannot do without room on its disk, so they take no more than a

@@ -14,7 +14,7 @@ import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.outer.ReaderScope;
 import skycube.sql.Rows;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.answers.RowScan.Bookmark;
 import skycube.app.answers.RowScan.Run;
 import skycube.app.http.Problem;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.sql.DiskBlockRows;
 import skycube.sql.Plan;
 import skycube.sql.Row;

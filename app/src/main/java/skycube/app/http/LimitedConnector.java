@@ -19,7 +19,7 @@ import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.wire.ConnectionLimit;
 
 /** Accepts HTTP/1.1 connections, and holds them to the {@link HttpLimits}. */

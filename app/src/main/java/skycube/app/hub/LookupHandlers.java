@@ -8,7 +8,7 @@ import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.security.TokenGrant;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupUpload;
 import skycube.outer.LookupTable;

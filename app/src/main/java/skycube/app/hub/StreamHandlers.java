@@ -19,7 +19,7 @@ import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
-import skycube.cube.SharedCapacity;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;

@@ -4,14 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import skycube.cube.SharedCapacity;
+import skycube.cube.OwnerShare;
 import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
 
 /**
  * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node
  * sends, so two hubs that each filled the catalog while apart can merge, up to twice these limits. One-time questions
- * have a separate quota, so a full catalog does not stop them. The limits are what one owner alone gets, and the others have their {@linkplain SharedCapacity shares} beyond that.
+ * have a separate quota, so a full catalog does not stop them. The limits are what one owner alone gets, and the others have their {@linkplain OwnerShare shares} beyond that.
  */
 final class CatalogQuota {
     static final int MAX_QUERIES = 20_000;
@@ -74,8 +74,8 @@ final class CatalogQuota {
                 .getOrDefault(wanted.getFirst().owner(), Amount.NONE)
                 .plus(added);
         Amount all = usage.all.plus(added);
-        if (SharedCapacity.allows(own.count, all.count, usage.maxCount)
-                && SharedCapacity.allows(own.bytes, all.bytes, usage.maxBytes)) {
+        if (OwnerShare.allows(own.count, all.count, usage.maxCount)
+                && OwnerShare.allows(own.bytes, all.bytes, usage.maxBytes)) {
             return Optional.empty();
         }
         return Optional.of("there are %d %s, in %d bytes, and this one takes %d more. The limits are %d and %d bytes"

@@ -2,8 +2,8 @@ package skycube.outer.hub;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import skycube.cube.SharedCapacity;
 import skycube.cube.Span;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.outer.PartAnswerSource;

@@ -1,4 +1,4 @@
-package skycube.cube;
+package skycube.duckdb;
 
 import java.util.HashMap;
 import java.util.Iterator;
@@ -8,10 +8,11 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import skycube.cube.OwnerShare;
 
 /**
- * Divides something limited among the owners of tokens: child processes, sessions, exports or memory. One owner may hold three quarters
- * of what the others leave, so there is room for the next, who may have the last place. Safe for any thread.
+ * Divides something limited among the owners of tokens: child processes, sessions, exports or memory. Each gets its {@link OwnerShare},
+ * and one who holds nothing may have the last place. Safe for any thread.
  */
 public final class SharedCapacity {
     private static final long POLL_MILLIS = 250;
@@ -49,21 +50,7 @@ public final class SharedCapacity {
 
     private boolean fits(String owner, long amount, long limit) {
         long own = heldByOwner.getOrDefault(owner, 0L);
-        return isWithinShare(own == 0 ? 0 : own + amount, held + amount, limit);
-    }
-
-    /**
-     * The same rule for what is counted elsewhere, with a capacity of which one owner alone gets that much.
-     *
-     * @param own what the owner would hold
-     * @param all what all would hold together
-     */
-    public static boolean allows(long own, long all, long forOneAlone) {
-        return isWithinShare(own, all, forOneAlone + Math.ceilDiv(forOneAlone, 3));
-    }
-
-    private static boolean isWithinShare(long own, long all, long capacity) {
-        return capacity - all >= Math.ceilDiv(own, 3);
+        return OwnerShare.fits(own == 0 ? 0 : own + amount, held + amount, limit);
     }
 
     /** Counts what the owner gets in any case. */

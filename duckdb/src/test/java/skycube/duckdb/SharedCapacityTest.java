@@ -1,4 +1,4 @@
-package skycube.cube;
+package skycube.duckdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
