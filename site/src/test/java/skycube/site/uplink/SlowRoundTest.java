@@ -112,6 +112,7 @@ final class SlowRoundTest {
         cube.background.remove().run();
 
         turn();
+        turn();
         assertThat(withheld().caps()[0]).isGreaterThan(1);
 
         for (int i = 0; i < 12; i++, time += 1_000) {
