@@ -1,6 +1,6 @@
 # A new leader's reports waited for a flood's windows to load
 
-**Found by** running [the known issue](new-leader-in-flood.md) at the full rate, on idle cores.
+**Found by** running [the known issue](new-leader-in-flood.md) at the full rate, on ten cores that were never all busy.
 
 **How it showed.** One site at 200,000 records a second under 400 queries, with 2 million new keys a minute, lost its leader once a minute. Answers were up to 34 s stale.
 Earlier runs had shorter floods, and so blamed a lack of cores.
@@ -29,3 +29,16 @@ On real processes the stalest answer was then 13.5 s old, which is the hub's lon
 The same run with a held seal was 28 s stale, half a minute after the change of leader. Its loads took longer, and when one ended, the uplink merged all that had come meanwhile in one turn.
 Two such turns took over 10 s each. That build also had [a slower spill](damaged-spill-changes-final.md#a-check-of-every-read-was-built-and-undone).
 Those increments are now deferred like any others. Test: `SlowLoadTest.aFloodThatCameDuringTheLoadIsMergedOnlyWhenThereIsNothingToSend`.
+
+## What remains
+
+**The window that has just ended can still be late on busy cores.** With three flooded sites, and a second cluster on the same ten cores, it was covered after 15.7 s.
+Its load began 2 s after those of other views, because three of its view's open windows had no bounds yet. Other views' bounds left about 4 s after their loads began.
+
+We tried letting it wait for no open window, and only 0.4 s for its own load. The same seed was then 20.5 s stale, but a test suite had taken the rest of the cores, and the run was not traced.
+So that shows nothing either way, and the change was not kept. Two guesses are untested:
+
+- Bounds are read only after the slices that lack panes have been totalled again.
+- A hub that has seen the site out of reach holds a wide answer until the 15 s are over (`OpenAnswer.isInArrears`). Some of the late answers came at 15.3 s.
+
+**Reading the bounds takes longer as a window grows.** Flooded windows of more than five minutes were not run.

@@ -20,6 +20,7 @@ import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.EncodedTotals;
+import skycube.testing.KnownBug;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
@@ -37,7 +38,7 @@ final class SlowLoadTest {
     private static final View VIEW = new View(
             Filter.all(), List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
 
-    private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
+    private FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
     private final List<Report> reports = new ArrayList<>();
     private final Map<Span, CompletableFuture<PartialTotals>> loads = new TreeMap<>();
     private long time;
@@ -96,6 +97,20 @@ final class SlowLoadTest {
         requireNonNull(loads.get(ENDED)).complete(records(LOADED_RECORDS));
         runUntil(4_100);
         assertThat(statusOf(ENDED).withheld()).isNull();
+    }
+
+    @Test
+    @KnownBug(value = "its load begins only once few open windows lack bounds", failsWith = "the window's statuses")
+    void thatOneWaitsNeitherForTheOpenWindowsNorAsLongAsThey() {
+        scheduler.startOver();
+        decoder = FrameCodec.STANDARD.decoder();
+        runUntil(2_100);
+
+        var ask = new Ask(VIEW.id(), ENDED, true, List.of(), List.of(), List.of());
+        scheduler.onOrders(new Orders(FrameChainId.NONE, frame, List.of(), List.of(ask)), now());
+        runUntil(2_800);
+
+        assertThat(withheldRecords(ENDED)).isEqualTo(LOADED_RECORDS);
     }
 
     @Test
