@@ -32,3 +32,8 @@ In an earlier profile, such reports spent most of their time counting values abo
 
 The cube's threads now make those counts after their merge. And after a round of 5.5 s, large sealed windows get no top-up, except after every fourth such round.
 That can delay each step towards a final by three rounds. The two changes were not measured apart. Test, of the second: `SlowRoundTest.afterALateRoundTheNextDoesNotWaitForAPassOverThatWindow`.
+
+## An open lead
+
+An independent test of these fixes found no wrong answer. But on crowded cores, under ten costly queries, sealed windows went 32 to 54 s without a revision, and one was not final 115 s after its end.
+A lighter run, in which nothing was deferred, had gaps of 13 s at most. A window gets no report while it waits for the cube's threads to merge it, which may be the cause. That has not been traced.
