@@ -72,3 +72,22 @@ They were traced later, on 15ffa7cf, by printing both hubs' state at the failure
 | 8002717, 8007535, which were new | The final was at the other hub, and this one reached neither that nor a quorum | `OpenBugsTest.afterAFinalIsAnsweredAtAHubThatHearsItsSiteButNoQuorum` |
 
 In 5000097, two write-offs were asked of different hubs, and each waited for the other. The reply and the manual now say that they add up only at one hub.
+
+## Seeds 9100001 to 9104500
+
+These ran on four builds in turn, from 3513fab6 to 4b3dda8d. None gave a wrong answer, and six failed.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 9102430 | [A hub that was passed over got no frames](passed-over-hub-starves.md) | mended |
+| 9101432, 9104110 | Every hub that had a query lost its disk, and every site that had it was written off | A query is promised only to be on two machines, so the checker owes none in just that case. That covers 4000842, 4000861 and 5001008 too |
+| 9101355 | The judge missed an override that came 3.5 s after the site had stopped, since it still counted that site as heard | It counts only sites with a running node |
+| 9103748 | The judge demanded `missing` of an answer from before the hub's reboot, while that hub had to withhold answers by region | It passes over an answer from before the 15 s, during that wait only |
+| 9102528 | `after` a final that both hubs had lost, with a site away. This goes by its faults and its message | [open](../docs/known-issues.md) |
+
+Each of the first five passed on its own build, or on 3513fab6 where it failed alike, once just those classes were changed.
+
+Of the 70 older seeds, six failed on 4b3dda8d, all with that wait for `after`: 200984, 3003827, 4001190, 5100624, 8002717 and 8007535. The fix for 4001531 [was undone](write-off-gives-up-too-much.md) later.
+
+The checker does not excuse that wait, since the 15 s are promised. An unmarked answer would take a final back, and a marked one needs a quorum. One way is left, and was not built: a final's revision
+could carry a signed digest of its rows, by which a hub adopts its own equal answer as it would a copy. That changes every revision, and hashes every final.

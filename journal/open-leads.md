@@ -4,6 +4,9 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 
 | part | lead |
 | --- | --- |
+| sites | Nothing is sealed while the disks are full, so the records of the last unsealed minute may never expire. It matters only if they fill the disks |
+| sites | Nodes log "this cube has nothing to work out" for queries with expressions, probably from `ReportWarmUp` |
+| hubs | The status has no warning while a site puts off its backlog for an absent hub |
 | Kafka | Five rejected records were not kept when a group of 0.2.0 was deleted before a member of 0.3.0 had run |
 | shipper | A link whose targets have the names of months lost a file |
 
