@@ -41,6 +41,7 @@ final class Nginx implements AutoCloseable {
     private final Program program;
     private final RandomGenerator random = new SplittableRandom(1);
     private int rotations;
+    private long served;
 
     Nginx(Path home) throws IOException, InterruptedException {
         this.home = home;
@@ -86,7 +87,14 @@ final class Nginx implements AutoCloseable {
                 socket.getOutputStream().write(requests().getBytes(UTF_8));
                 socket.getInputStream().transferTo(OutputStream.nullOutputStream());
             }
+            served += REQUESTS_PER_CONNECTION;
         }
+        // nginx may end a connection before it logs the last request.
+        Wait.until("nginx to log them", Duration.ofMinutes(1), () -> {
+            try (Stream<String> lines = Files.lines(home.resolve("truth.log"))) {
+                return lines.count() == served;
+            }
+        });
     }
 
     /** Rotates as logrotate does by default, while requests keep coming. */
