@@ -570,3 +570,10 @@ Older entries use [older names of classes](class-names.md).
 - [time-limit-runs](time-limit-runs.md): runs against the time limits.
 - [token-file-with-bom](token-file-with-bom.md): a token's file with a byte order mark put the token into a stack trace.
 - [unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md): a record file that could not be read was never repaired.
+- [accepted-loss-gives-up-new-windows](accepted-loss-gives-up-new-windows.md): accepting a loss made windows 410 that began after the restore.
+- [emptied-row-silences-rule](emptied-row-silences-rule.md): an emptied row of a lookup silenced a rule.
+- [names-with-two-meanings](names-with-two-meanings.md): a name with two meanings got the wrong one.
+- [nginx-logs-after-closing](nginx-logs-after-closing.md): a test of the shipper failed by one line.
+- [old-since-is-not-held](old-since-is-not-held.md): unread windows of an early `since` expired at the sites.
+- [passed-over-hub-starves](passed-over-hub-starves.md): a hub that was passed over got no frames for a minute.
+- [poller-waits-in-next-hold](poller-waits-in-next-hold.md): a polling client waited in the hold that followed a long one.
