@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
@@ -224,10 +225,9 @@ class PartitionFeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsBadRecordsAreKept(boolean isByRetention)
+    @CsvSource({"junk, false", "junk, true", "'{\"ts\":4102444800000}', false", "'{\"ts\":4102444800000}', true"})
+    void aSavedBatchOfWhichKafkaHasRemovedARecordIsPassedAndItsBadRecordsAreKept(String bad, boolean isByRetention)
             throws InterruptedException {
-        String bad = "{\"ts\":" + (FIRST_MILLIS + 3_600_000) + "}";
         PartitionFeed first = resumed(Progress.at(0, "fra"));
         fetch(first, 0, 3);
         first.cutBatch(Long.MAX_VALUE, true);

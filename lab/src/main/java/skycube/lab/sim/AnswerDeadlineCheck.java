@@ -101,10 +101,7 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
             Promise.COVERAGE_IS_HONEST.require(!healthy, "%s is healthy, but missing", name(site));
         } else if (!latest.isComplete(name(site))) {
             // A request may wait, so the cut must have lasted until the reply.
-            long from = now - MISSING_MILLIS - SLACK_MILLIS;
-            // A hub that must withhold answers by region cannot correct the one that it gave before its reboot.
-            boolean isWithheld = latest.readAt() < from && watched.awaitsRegions(hub, from, now);
-            boolean lost = !isWithheld && excuses().isCutOff(site, hub, from, watched.now());
+            boolean lost = excuses().isCutOff(site, hub, now - MISSING_MILLIS - SLACK_MILLIS, watched.now());
             Promise.COVERAGE_IS_HONEST.require(!lost, "%s has been cut off for 15 s, but is not missing", name(site));
         }
     }

@@ -37,7 +37,7 @@ final class SimulatedQueryOwner {
         STANDING,
         DELETING,
         DELETED,
-        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or every hub that ever had it has lost
+        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or the only hub that ever had it has lost
          * its disk, and all sites that have it are written off. */
         FORFEIT
     }
@@ -143,10 +143,10 @@ final class SimulatedQueryOwner {
                 .forEach(hub -> holders.put(hub, hub.disksLost()));
     }
 
-    /** A query is promised to be on two machines, and not to outlast all that have it. A deletion is not excused in this way. */
+    /** A query is promised to be on two machines, and not to outlast them both. A deletion is not excused in this way. */
     private boolean hasLostEveryCopy() {
         return stage == Stage.STANDING
-                && !holders.isEmpty()
+                && holders.size() == 1
                 && holders.entrySet().stream().allMatch(held -> held.getKey().disksLost() > held.getValue())
                 && world.hubs().stream().allMatch(hub -> hub.serving().isPresent())
                 && isOnlyAtWrittenOffSites(lastChange());
