@@ -15,5 +15,14 @@ All ran on one crowded machine of 32 cores, beside other tests.
 | The outside scripts of bugs mended before | 15ffa7cf | 139 of 141 pass: all but the two that expect no wait |
 | The referee, beside the suite | 15ffa7cf | `steady` (seed 431672567) and `crashes` (1061397006) have no violation. `steady` missed its CPU target, with 3.08 for 2.2 |
 | `lab/check/run thresholds` | before 24c14e72 | Seed 70312 passed. 70311 lacked `final` four times, twice as a hub restarted. 70313 missed a refresh. Neither is traced |
-| Twelve recorded histories, with [a checker that is not approved](history-checks.md) | 6e0c1f25 | No lost record and no wrong value. `power` 7703, `clocks` 7708 and `crowd` 7711 passed. `calm` 7707 and `old-disks` 7704 had [questions that lacked every site](question-lacks-every-site.md). `storm` 9102 and 7701, `write-off` 7702, `regions` 7705, `missed-change` 7706, `hubs` 7709 and `links` 7710 failed on cursors over lost disks, late marks, slow replies or [open leads](open-leads.md) |
+| Twelve recorded histories, with [a checker that was not approved](history-checks.md) | 6e0c1f25 | No lost record and no wrong value. `power` 7703, `clocks` 7708 and `crowd` 7711 passed. `calm` 7707 and `old-disks` 7704 had [questions that lacked every site](question-lacks-every-site.md). `storm` 9102 and 7701, `write-off` 7702, `regions` 7705, `missed-change` 7706, `hubs` 7709 and `links` 7710 failed on cursors over lost disks, late marks, slow replies or [open leads](open-leads.md) |
 | The simulator | | [4 of 3,219 new seeds fail](causes-of-failing-seeds.md), none with a wrong answer |
+| The whole suite, at a load of 100 to 270 | 3513fab6 | `LongRunTest` found a second copy of the deleted names. `RestoredSiteTest` expected a message's earlier words |
+| The same | 851dd826 | `RestoredSiteTest` again, `LayeringTest` after a class had moved, and [a race in `RealSourcesTest`](nginx-logs-after-closing.md). All are mended |
+| The outside scripts of losses, wrong answers, crashes and waits, and 16 on expiry and restores | 851dd826 | 88 of 88 pass |
+| Those of alerts, and of bugs mended before | ee4f8be5 | Only the two that expect no wait fail |
+| The opening of ace37b75's data | c7e1760a | passes |
+| Recorded histories, with [the approved checker](history-checks.md) | 3513fab6 | No lost record and no wrong value. `write-off` 7702 failed only on slow replies. So did `storm` 9102 and `calm` 8101, which also had marks about 3 s late. That `calm` had a wide top list and a missing site too. The load was far above the cores |
+| `calm` 8102, on two cores of its own | 81d1fbaf | passes |
+| `lab/check/run thresholds`, on four cores | f172e8bb, 81d1fbaf | Seed 81411 passed, at a load of 39. At loads of 79 to 123, 81412 lacked `final` four times as a hub was killed, 82423 missed refreshes, and 81413, 82421 and 82422 named a healthy site as missing. A node then took up to 30 s to restart. It has yet to run on an idle machine |
+| [The time limits](time-limit-runs.md) and [the simulator](causes-of-failing-seeds.md#seeds-9100001-to-9104500) | | have entries of their own |

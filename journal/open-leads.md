@@ -24,6 +24,4 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 [unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md), [package-lacks-kerberos](package-lacks-kerberos.md),
 and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link's files](link-with-months-loses-file.md), [patterns](skip-pattern-misses-non-ascii.md) and long IN lists. Many fixes to the fleet were only read.
 
-**Changed tests that lack a second reader:** `CutWayUpTest`, `SpilledBytesTest`, the wait in `Nginx`, the leave for the module `duckdb` to use `cube` in `LayeringTest`, and the simulator's judges from 744d0724 on.
-
 **What has had no hunt since ace37b75:** real collectors of OpenTelemetry, Kafka over TLS, the systemd units, floods and thin links amid an upgrade, half-copied backups, and kills amid a hub's compaction.
