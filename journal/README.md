@@ -577,3 +577,4 @@ Older entries use [older names of classes](class-names.md).
 - [old-since-is-not-held](old-since-is-not-held.md): unread windows of an early `since` expired at the sites.
 - [passed-over-hub-starves](passed-over-hub-starves.md): a hub that was passed over got no frames for a minute.
 - [poller-waits-in-next-hold](poller-waits-in-next-hold.md): a polling client waited in the hold that followed a long one.
+- [click-meets-moved-button](click-meets-moved-button.md): a test of the console clicked beside a button.

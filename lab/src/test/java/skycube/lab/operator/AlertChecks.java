@@ -209,11 +209,11 @@ abstract class AlertChecks {
         browser.driver().executeScript("""
                 document.getElementById('to').valueAsNumber = Math.ceil(Date.now() / 5000) * 5000;
                 document.getElementById('span').requestSubmit();""");
-        browser.click("#by-site");
+        browser.press("#by-site");
         browser.await("#breakdown td", "s1");
         browser.await("#trend-chart .value", "");
-        browser.click("#breakdown tr:has([title=s1]) .only");
-        browser.click("#lines-failing");
+        browser.press("#breakdown tr:has([title=s1]) .only");
+        browser.press("#lines-failing");
         browser.await("#lines td", "599");
         browser.picture("lines");
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.openqa.selenium.By;
+import org.openqa.selenium.ElementClickInterceptedException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
@@ -62,13 +63,13 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                 () -> texts(selector).stream().anyMatch(each -> each.contains(text)));
     }
 
-    /** The page redraws itself, so an element may be replaced between finding and clicking it. */
+    /** The page redraws itself, so an element may be replaced or moved between finding and clicking it. */
     void click(String selector) throws IOException, InterruptedException {
         Wait.until(selector + " to take a click", Stage.PATIENCE, () -> {
             try {
                 driver.findElement(By.cssSelector(selector)).click();
                 return true;
-            } catch (StaleElementReferenceException | NoSuchElementException _) {
+            } catch (StaleElementReferenceException | NoSuchElementException | ElementClickInterceptedException _) {
                 return false;
             }
         });

@@ -185,7 +185,7 @@ abstract class ConsoleChecks {
         try (Browser browser = signedIn()) {
             browser.await("#rows td", Stage.MARKUP);
             browser.click("#all-records");
-            browser.click("#by-domain");
+            browser.press("#by-domain");
             browser.click("#metric option[value=mean_latency_us]");
             browser.type("filter-value", "plain.example\n");
             browser.await("#trend-chart-sql", "'plain.example' AND");
