@@ -15,7 +15,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
 | tokens | By the code, a site's one lane for listings and its 32 standing expressions have no shares. Tokens without a condition share their cursors' room |
-| command line | A Parquet export fails on an integer of 39 digits. CSV leaves `/a;=1+1` unquoted. The console cannot filter by a value with a NUL |
+| console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
 [query-takes-replaced-lookup](query-takes-replaced-lookup.md), [question-lacks-every-site](question-lacks-every-site.md), [finals-before-rules-start](finals-before-rules-start.md),

@@ -23,11 +23,13 @@ import skycube.cube.FileOperations;
  * draft beside the file, so memory does not limit their number. A column gets the narrowest type that holds all its values.
  */
 final class ParquetFile implements Closeable {
+    private static final int MAX_DECIMAL_DIGITS = 38;
+
     /** Each holds the values of those before it. DuckDB's own guess would turn text that looks like a date into one. */
     private enum Type {
         BOOLEAN("BOOLEAN"),
         INTEGER("BIGINT"),
-        LARGE_INTEGER("DECIMAL(38,0)"),
+        LARGE_INTEGER("DECIMAL(" + MAX_DECIMAL_DIGITS + ",0)"),
         FRACTION("DOUBLE"),
         TEXT("VARCHAR");
 
@@ -39,7 +41,10 @@ final class ParquetFile implements Closeable {
 
         static Type of(JsonNode value) {
             if (value.isIntegralNumber()) {
-                return value.canConvertToLong() ? INTEGER : LARGE_INTEGER;
+                if (value.canConvertToLong()) {
+                    return INTEGER;
+                }
+                return value.decimalValue().precision() <= MAX_DECIMAL_DIGITS ? LARGE_INTEGER : TEXT;
             }
             return value.isNull() || value.isBoolean() ? BOOLEAN : value.isNumber() ? FRACTION : TEXT;
         }

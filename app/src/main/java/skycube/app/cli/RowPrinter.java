@@ -11,7 +11,9 @@ import java.util.stream.Stream;
  */
 final class RowPrinter {
     private static final int ROWS_PER_FLUSH = 1_000;
-    private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",\r\n]|^$");
+
+    /** Some spreadsheets split at a semicolon or a tab too, and would run the rest of the text as a formula. */
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;\t\r\n]|^$");
 
     /** Apostrophes before a formula count too, so that a reader can always take the added one off again. */
     private static final Pattern FORMULA = Pattern.compile("'*(?:[\\t\\r]|\\s*(?:[=+@]|-.))", Pattern.DOTALL);

@@ -13,7 +13,7 @@ import skycube.app.http.Json;
 
 class RowPrinterTest {
     @ParameterizedTest
-    @ValueSource(strings = {"=1+1", "+1+1", "-2+3", "@SUM(A1)", "\t1", " =1+1", "'=1+1"})
+    @ValueSource(strings = {"=1+1", "+1+1", "-2+3", "@SUM(A1)", " =1+1", "'=1+1"})
     void textThatASpreadsheetWouldRunStaysText(String text) {
         assertThat(csvOf(Json.object().put(text, text))).isEqualTo("'" + text + "\n'" + text + "\n");
     }
@@ -21,6 +21,14 @@ class RowPrinterTest {
     @Test
     void theApostropheStandsInsideTheQuotes() {
         assertThat(csvOf(Json.object().put("path", "=F(\"a\",1)"))).isEqualTo("path\n\"'=F(\"\"a\"\",1)\"\n");
+    }
+
+    /** Some spreadsheets also split a line at these, and would run what follows. */
+    @Test
+    void textWithASemicolonOrATabStaysOneCell() {
+        var row = Json.object().put("a", "/a;=1+1").put("b", "/a\t=1+1").put("c", "\t1");
+
+        assertThat(csvOf(row)).isEqualTo("a,b,c\n\"/a;=1+1\",\"/a\t=1+1\",\"'\t1\"\n");
     }
 
     @Test
