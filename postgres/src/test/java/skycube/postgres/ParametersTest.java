@@ -92,6 +92,21 @@ class ParametersTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            sum(bytes) * 0.0002::pg_catalog.numeric; 0.99
+            sum(bytes) * CAST(0.0002 AS pg_catalog.numeric); 0.99
+            (count(*) / 1e6)::pg_catalog.numeric > 0; t
+            (count(*) / 3)::pg_catalog.numeric(9, 1), CAST(count(*) AS pg_catalog.text) || 'x'; 33.3|100x
+            (count(*) / 40)::pg_catalog.numeric::pg_catalog.int4; 3
+            """)
+    void aCastMayNameTheCatalogBeforeItsType(String values, String row) throws SQLException {
+        try (var connection = port.connect(UNTYPED);
+                var statement = connection.prepareStatement("SELECT " + values + " FROM requests")) {
+            assertThat(run(statement)).containsExactly(row);
+        }
+    }
+
     @Test
     @KnownBug(value = "DuckDB divides in doubles", failsWith = "28")
     void aQuotientOfNumericsIsExact() throws SQLException {

@@ -98,7 +98,7 @@ public record CatalogQuery(Statement statement) {
     private static boolean namesCatalog(Statement statement, int place) {
         Token token = statement.at(place);
         boolean isCall = statement.has(place + 1, "(");
-        return statement.has(place, "pg_catalog", ".")
+        return (statement.has(place, "pg_catalog", ".") && !statement.qualifiesTypeAt(place))
                 || statement.has(place, CatalogTables.INFORMATION_SCHEMA, ".")
                 || isOneOf(
                         isCall ? CatalogSqlTranslator.FUNCTIONS.keySet() : CatalogSqlTranslator.WORDS.keySet(),

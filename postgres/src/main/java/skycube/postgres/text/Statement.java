@@ -2,8 +2,10 @@ package skycube.postgres.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
 
 /** One statement, without its semicolon. */
@@ -92,8 +94,19 @@ public record Statement(List<Token> tokens) {
 
     /** Its text in DuckDB's SQL, once its parameters are filled in. */
     public String asQuestion() {
-        return RowComparisons.spelledOut(new UnsizedNumberCasts().apply(TokenRewriteRule.OF_QUESTIONS.apply(this)))
-                .text();
+        TokenRewriteRule plainTypes = (statement, place) -> statement.qualifiesTypeAt(place)
+                ? Optional.of(new TokenRewriteRule.Replacement(
+                        place + 3, statement.at(place + 2).text()))
+                : Optional.empty();
+        Statement sized = new UnsizedNumberCasts().apply(TokenRewriteRule.OF_QUESTIONS.apply(this));
+        return RowComparisons.spelledOut(plainTypes.apply(sized)).text();
+    }
+
+    /** Whether {@code pg_catalog} stands at that place in a cast to an ordinary type, which needs no catalog. */
+    public boolean qualifiesTypeAt(int place) {
+        return has(place, "pg_catalog", ".")
+                && (has(place - 1, "::") || has(place - 1, "as"))
+                && PgType.named(at(place + 2).value()).isPresent();
     }
 
     public String text() {

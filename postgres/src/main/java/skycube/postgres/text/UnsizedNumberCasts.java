@@ -71,7 +71,10 @@ final class UnsizedNumberCasts implements TokenRewriteRule {
         }
         if (statement.has(next, "::")
                 || (statement.has(next, "as") && callers.get(depth).matches("(try_)?cast"))) {
-            return statement.at(next + 1).value().matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
+            return statement
+                    .at(endOfType(statement, next + 1) - 1)
+                    .value()
+                    .matches("(?i)(small|big)?int(eger|[248])?|numeric|decimal");
         }
         // Only the first such cast of a call counts, since the product of two would overflow.
         boolean rounds = callers.get(depth).matches("round|trunc|floor|ceil(ing)?");
