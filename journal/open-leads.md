@@ -14,7 +14,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| tokens | By the code, a site's one lane for listings and its 32 standing expressions have no shares. Tokens without a condition share their cursors' room |
+| tokens | By the code, a site's one lane for listings and its 32 standing expressions have no shares. A cursor into an answer that tokens without a condition both read counts against the first, even while only the other renews it |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),

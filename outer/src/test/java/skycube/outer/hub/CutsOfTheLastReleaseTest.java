@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.cube.WindowSeries;
 import skycube.outer.Oracle;
+import skycube.testing.KnownBug;
 import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -74,6 +75,15 @@ class CutsOfTheLastReleaseTest {
             """)
     void oneThatIsCutAlikeOrHasNoSuchFormGoesOn(String sql, String takenFor) throws Exception {
         assertThat(standing.suspensionOf(stored(sql, takenFor))).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "a suspect form is refused even where it did no harm", failsWith = "a subquery's order")
+    void soDoesOneWhoseRowsAreTheSameInAnyOrder() throws Exception {
+        String sql = "SELECT row_number() OVER () FROM (SELECT domain FROM requests GROUP BY 1%s)";
+
+        assertThat(standing.suspensionOf(stored(sql.formatted(" ORDER BY count(*)"), sql.formatted(""))))
+                .isEmpty();
     }
 
     private static QueryDefinition stored(String sql, String takenFor) throws InterruptedException {
