@@ -38,6 +38,7 @@ final class CursorFolder {
     /** New files count against this owner's share. */
     private final String owner;
 
+    /** All shares of the folder have this one map, so it is its own lock. */
     private final Map<Object, KeyFile> byLineage;
     /** With their sizes. */
     private final Map<Path, Long> leftovers;
@@ -115,16 +116,20 @@ final class CursorFolder {
     }
 
     /** The one file for all snapshots of those keys, until each who took it has given it back. */
-    synchronized KeyFile take(NumberedKeySet keys) {
-        KeyFile file = byLineage.computeIfAbsent(keys.lineage(), lineage -> new KeyFile(lineage, newFile("keys")));
-        file.users++;
-        return file;
+    KeyFile take(NumberedKeySet keys) {
+        synchronized (byLineage) {
+            KeyFile file = byLineage.computeIfAbsent(keys.lineage(), lineage -> new KeyFile(lineage, newFile("keys")));
+            file.users++;
+            return file;
+        }
     }
 
-    synchronized void giveBack(KeyFile file) {
-        if (--file.users == 0) {
-            byLineage.remove(file.lineage);
-            file.delete();
+    void giveBack(KeyFile file) {
+        synchronized (byLineage) {
+            if (--file.users == 0) {
+                byLineage.remove(file.lineage);
+                file.delete();
+            }
         }
     }
 
