@@ -578,3 +578,6 @@ Older entries use [older names of classes](class-names.md).
 - [passed-over-hub-starves](passed-over-hub-starves.md): a hub that was passed over got no frames for a minute.
 - [poller-waits-in-next-hold](poller-waits-in-next-hold.md): a polling client waited in the hold that followed a long one.
 - [click-meets-moved-button](click-meets-moved-button.md): a test of the console clicked beside a button.
+- [cursor-shares-race](cursor-shares-race.md): a read got 500 when two threads wrote cursors at once.
+- [export-values-at-the-edge](export-values-at-the-edge.md): two values that an export mishandled.
+- [qualified-cast-finds-no-table](qualified-cast-finds-no-table.md): a cast to `pg_catalog.numeric` found no table.

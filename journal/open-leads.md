@@ -14,14 +14,32 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| tokens | By the code, a site's one lane for listings and its 32 standing expressions have no shares. A cursor into an answer that tokens without a condition both read counts against the first, even while only the other renews it |
+| tokens | An answer that two tokens page counts against the first, even while only the second renews it. Untried shares: one listing for each owner in a lane of two; `OwnerShare` for the 32 expressions |
+| simulator | Seeds 9200120, 9200143 and 9200167 fail on f300d8ed, and are untraced |
+| nodes | `DataFolder.lock` exits with 2 on a passing I/O error, a quota or a lack of inodes |
+| Kafka | If retention removes a `#Fields` record that only reorders columns, later records may be misread. The package lacks `jdk.naming.dns`, so it may not find a KDC through DNS |
+| documents | The syslog-ng destination has `int64($bytes)`, so syslog-ng drops requests whose bytes are `-` or empty. `fleet.md` lacks the wait of answers by region after both hubs reboot |
+| tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. No test asserts `hasLostTotals` any more, nor that a refusal reaches a hub in `NoRoomAnywhereTest` |
 | console | The console cannot filter by a value with a NUL |
 
-**Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
+**Fixes that no independent test has tried to break:** [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,
+[emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
 [query-takes-replaced-lookup](query-takes-replaced-lookup.md), [question-lacks-every-site](question-lacks-every-site.md), [finals-before-rules-start](finals-before-rules-start.md),
 [passed-over-hub-starves](passed-over-hub-starves.md), [names-with-two-meanings](names-with-two-meanings.md), [emptied-row-silences-rule](emptied-row-silences-rule.md),
 [filter-windows-lost-at-upgrade](filter-windows-lost-at-upgrade.md), [slow-refresh-cut-way-up](slow-refresh-cut-way-up.md), [poller-waits-in-next-hold](poller-waits-in-next-hold.md),
 [unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md), [package-lacks-kerberos](package-lacks-kerberos.md),
 and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link's files](link-with-months-loses-file.md), [patterns](skip-pattern-misses-non-ascii.md) and long IN lists. Many fixes to the fleet were only read.
 
-**What has had no hunt since ace37b75:** real collectors of OpenTelemetry, Kafka over TLS, the systemd units, floods and thin links amid an upgrade, half-copied backups, and kills amid a hub's compaction.
+**What has had no hunt since ace37b75:** real collectors of OpenTelemetry, the systemd units, floods and thin links amid an upgrade, half-copied backups, and kills amid a hub's compaction.
+
+**Written, but not taken in,** for lack of a run on real processes and a second reader: `accept-loss` waits for a sound quorum, which left clusters of one or two sites open;
+and two narrower excuses of the simulator's judges, with which seeds 9101432, 9103748, 9104110 and 9104908 passed.
+
+**Causes of the newest known issues,** as independent tests read them in the code:
+
+| fault | where |
+| --- | --- |
+| a link's earlier targets | `MissedSymlinkTargetFinder`: `addTo` looks for a link only in the last name, `livedBetween` allows no overlap, and `sharesEnds` drops the files between |
+| rare spellings | `LookupCsv.blankLines` knows no quotes, `NameScope` lowers a parameter's case, and `LinePattern.isAscii` sees no escapes |
+| exit status 2 | `PostgresPort` lacks `UNAVAILABLE`; `NodeCredentials.check` |
+| the end of a certificate | `NodeCredentials.expiry` |

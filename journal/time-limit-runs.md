@@ -30,3 +30,18 @@ Every run had ten cores of a shared virtual machine, for all its nodes and its l
 | a cut of 30 minutes | 662611228 | d465c241 | 8.4 | passed |
 | `flat-flood` | 464102005 | as 3d829f2a, traced | 11.8 | passed |
 | three sites, leaders and a hub killed | 500836108 | the same, with an earlier load of the ended window | 20.5 | **FAIL: freshness (555)** |
+
+## On cores of their own
+
+All ran on f300d8ed, and compared samples for 40 to 60 s. `deluge` had the whole machine, apart from a few builds.
+
+| scenario | seed | cores | stalest answer, s | verdict |
+| --- | ---: | ---: | ---: | --- |
+| `deluge`, all ten sites | 993529521 | 32 | 11.3 | passed |
+| `flat-flood` | 1667159850 | 8 | 11.5 | passed |
+| `flat-flood` | 807447122 | 8 | 12.6 | passed |
+| `flat-flood` | 1680472788 | 8 | 11.5 | passed |
+| `steady` | 1940726357 | 14 | 6.4 | no violation; missed the CPU target, with 3.7 s for a million records against 2.2 |
+| `lab/check/run thresholds` | 93101 | 6 | 11.3 | passed |
+| `lab/check/run thresholds` | 93102 | 6 | 12.7 | **FAIL: [one read got 500](cursor-shares-race.md)** |
+| `lab/check/run thresholds` | 93103 | 6 | 11.7 | passed |

@@ -251,6 +251,17 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         assertThatThrownBy(this::ship).hasMessageContaining("access-31-Dez.log");
     }
 
+    @KnownBug("The shipper can miss a link's earlier targets")
+    @Test
+    void norIfTheFirstAndTheLastTargetShareAWordThatItLacks() throws Exception {
+        turnLinkThrough("07-11-AM 07-12-PM 08-01-AM");
+        whenUnsure = UncertainLinesPolicy.SEND;
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
     @Test
     void aLinkBetweenUndatedFilesBringsNoQuestionAboutAnOlderNeighbour() throws Exception {
         Files.writeString(log.resolveSibling("access-errors.log"), "other\n");
