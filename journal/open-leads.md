@@ -30,7 +30,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 [unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md), [package-lacks-kerberos](package-lacks-kerberos.md),
 and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link's files](link-with-months-loses-file.md), [patterns](skip-pattern-misses-non-ascii.md) and long IN lists. Many fixes to the fleet were only read.
 
-**What has had no hunt since ace37b75:** real collectors of OpenTelemetry, the systemd units, floods and thin links amid an upgrade, half-copied backups, and kills amid a hub's compaction.
+**What has had no hunt since ace37b75:** real collectors of OpenTelemetry, the systemd units, floods and thin links amid an upgrade, and kills amid a hub's compaction.
 
 **Written, but not taken in,** for lack of a run on real processes and a second reader: `accept-loss` waits for a sound quorum, which left clusters of one or two sites open;
 and two narrower excuses of the simulator's judges, with which seeds 9101432, 9103748, 9104110 and 9104908 passed.
@@ -43,3 +43,5 @@ and two narrower excuses of the simulator's judges, with which seeds 9101432, 91
 | rare spellings | `LookupCsv.blankLines` knows no quotes, `NameScope` lowers a parameter's case, and `LinePattern.isAscii` sees no escapes |
 | exit status 2 | `PostgresPort` lacks `UNAVAILABLE`; `NodeCredentials.check` |
 | the end of a certificate | `NodeCredentials.expiry` |
+| a refused site's answers | probably `SqlApi`, which passes on only an accepted loss. The backup lacked its checkpoint and Raft's files, and the hubs went back to the same moment |
+| a truncated file | probably `Recovery.override`, which restarts the empty nodes' Raft just as the repairer spends its one accepted turn |
