@@ -581,3 +581,4 @@ Older entries use [older names of classes](class-names.md).
 - [cursor-shares-race](cursor-shares-race.md): a read got 500 when two threads wrote cursors at once.
 - [export-values-at-the-edge](export-values-at-the-edge.md): two values that an export mishandled.
 - [qualified-cast-finds-no-table](qualified-cast-finds-no-table.md): a cast to `pg_catalog.numeric` found no table.
+- [click-meets-replaced-heading](click-meets-replaced-heading.md): a test of the console never got its click through.

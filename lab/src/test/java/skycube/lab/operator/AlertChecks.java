@@ -194,7 +194,7 @@ abstract class AlertChecks {
                 .doesNotContain("onerror");
         browser.await("#alerts td", "the_domain=" + Stage.MARKUP);
         browser.await("#alerts-trouble", "does not take");
-        browser.click("#alerts button");
+        browser.press("#alerts button");
         browser.await("#rest", "1 row with");
         browser.picture("alert");
         traceToLogLines(browser);

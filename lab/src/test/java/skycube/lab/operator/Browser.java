@@ -63,7 +63,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                 () -> texts(selector).stream().anyMatch(each -> each.contains(text)));
     }
 
-    /** The page redraws itself, so an element may be replaced or moved between finding and clicking it. */
+    /** Only for an element that new answers do not replace. It may still move between finding and clicking it. */
     void click(String selector) throws IOException, InterruptedException {
         Wait.until(selector + " to take a click", Stage.PATIENCE, () -> {
             try {
@@ -75,14 +75,20 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         });
     }
 
-    /** Presses an element without aiming at it, for one that moves whenever an alert or an answer arrives above it. */
+    /**
+     * Finds an element, checks that a pointer would hit it, and presses it, all between two redraws. WebDriver's click takes several
+     * steps, and a slow browser can replace the element amid them every time.
+     */
     void press(String selector) throws IOException, InterruptedException {
         Wait.until(
-                selector + " to be there",
+                selector + " to take a press",
                 Stage.PATIENCE,
                 () -> Boolean.TRUE.equals(driver.executeScript("""
                 const element = document.querySelector(arguments[0]);
-                if (!element?.checkVisibility()) return false;
+                if (!element?.checkVisibility() || element.disabled) return false;
+                element.scrollIntoView({block: 'center', inline: 'center'});
+                const box = element.getBoundingClientRect();
+                if (!element.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return false;
                 element.dispatchEvent(new MouseEvent('mousedown', {bubbles: true}));
                 element.click();
                 return true;""", selector)));

@@ -24,14 +24,14 @@ abstract class LongAnswerChecks {
             assertThat(browser.texts("#rows td").subList(0, 3)).containsExactly("d2499.many", "50", "0");
             browser.await("#chart .value", "");
 
-            browser.click("th[data-column=errors]");
+            browser.press("th[data-column=errors]");
             browser.await("#rest", "all sorted by errors, descending");
             assertThat(browser.texts("#rows td").subList(0, 3)).containsExactly("d1700.many", "7", "7");
             browser.picture("sorted");
 
             browser.pressEnterOn("th[data-column=domain]");
             browser.await("#rest", "all sorted by domain, ascending");
-            browser.click("#next");
+            browser.press("#next");
             browser.await("#rest", "Rows 1,001 to 2,000 of 2,500");
             assertThat(browser.texts("tr[data-rank='1,001'] td").getFirst()).isEqualTo("d1000.many");
             checkThatPagesKeepTheirRevisionAndTheirRowsAreCharted(browser, start);
