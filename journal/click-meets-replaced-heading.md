@@ -11,4 +11,7 @@ that is disabled, or that something else covers. [An earlier fix](click-meets-mo
 
 **Test.** The same one, unchanged otherwise. With the sixfold slowdown it failed before the fix. After it, all tests in a browser passed under that slowdown.
 
+That slow run showed a second test that fails by chance. `renewedCertificatesAndARollingRestartLoseNothing` compared all saved records with a count of the last ten minutes,
+and the cluster had run for twelve. It now counts from before the load began.
+
 **Tried and dropped:** one scripted click for everything. It cannot choose from a list or answer a dialog, and real clicks on the other buttons are worth keeping.

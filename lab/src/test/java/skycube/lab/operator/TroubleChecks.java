@@ -76,7 +76,7 @@ abstract class TroubleChecks {
         String[] count = {
             "sql",
             "SELECT count(*) AS n FROM requests",
-            "--from=-10m",
+            "--from=" + (stage.settled - 60_000),
             "--to=" + Wait.next(Stage.WINDOW_MILLIS),
             "--site=s0",
             "--json"
