@@ -17,29 +17,27 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a lookup's CSV, as RFC 4180 has it. An empty field is null. */
+/** Reads a lookup's CSV, as RFC 4180 has it. An empty field is null, and a row without any value is skipped. */
 final class LookupCsv implements Iterator<List<@Nullable String>> {
     private static final CsvFactory CSV = new CsvFactory();
 
     /** With this feature, Jackson also drops the spaces at the start of each line. */
     private static final CsvFactory TRIMMING_CSV = new CsvFactory().enable(CsvParser.Feature.SKIP_EMPTY_LINES);
 
-    /** By their numbers from 1, the lines that have only spaces and commas, or nothing. */
-    private final BitSet blankLines = new BitSet();
+    /** By their numbers from 1. Spaces alone are a value only in quotes, and Jackson does not say which fields had those. */
+    private final BitSet unquotedLines = new BitSet();
 
+    private final boolean skipsEmptiedRows;
     private final CsvParser parser;
     private @Nullable List<@Nullable String> next;
     private int nextLine;
     private int line;
 
     LookupCsv(String text, boolean isOfPresentFormat) {
+        skipsEmptiedRows = isOfPresentFormat;
         Iterator<String> lines = text.lines().iterator();
         for (int number = 1; lines.hasNext(); number++) {
-            blankLines.set(
-                    number,
-                    lines.next()
-                            .chars()
-                            .allMatch(character -> character == ' ' || (character == ',' && isOfPresentFormat)));
+            unquotedLines.set(number, lines.next().indexOf('"') < 0);
         }
         try {
             parser = (isOfPresentFormat ? CSV : TRIMMING_CSV).createParser(text);
@@ -85,10 +83,12 @@ final class LookupCsv implements Iterator<List<@Nullable String>> {
         List<@Nullable String> row;
         do {
             row = readLine();
-        } while (row != null
-                && blankLines.get(nextLine)
-                && row.stream().allMatch(field -> field == null || field.isBlank()));
+        } while (row != null && skipsEmptiedRows && row.stream().noneMatch(this::isValue));
         return row;
+    }
+
+    private boolean isValue(@Nullable String field) {
+        return field != null && !(unquotedLines.get(nextLine) && field.chars().allMatch(character -> character == ' '));
     }
 
     private @Nullable List<@Nullable String> readLine() {

@@ -32,7 +32,7 @@ import skycube.outer.tree.Trees;
  *
  * <pre>
  * content  the number of rows; the columns, each a name, a type and whether it is unique; the CSV in UTF-8, deflated;
- *          a flag, if a line begins with a space or has only commas. Release 0.2 wrote none, dropped such spaces and kept such lines, and its uploads are still read so
+ *          a flag, if a line begins with a space or a row has no value. Release 0.2 wrote none, dropped such spaces and kept such rows, and its uploads are still read so
  * </pre>
  */
 public final class LookupTable implements TableCatalog.Entry {
@@ -85,8 +85,17 @@ public final class LookupTable implements TableCatalog.Entry {
             out.text(names.get(place)).text(surveys.get(place).type().name()).flag(surveys.get(place).isUnique);
         }
         out.bytes(deflate(file));
-        return (text.lines().anyMatch(line -> line.startsWith(" ") || line.matches(",[ ,]*")) ? out.flag(true) : out)
-                .toArray();
+        return (isReadOtherwiseByLastRelease(text, rows) ? out.flag(true) : out).toArray();
+    }
+
+    private static boolean isReadOtherwiseByLastRelease(String text, long rows) {
+        return text.lines().anyMatch(line -> line.startsWith(" "))
+                || linesOf(text, false).count() != 1 + rows;
+    }
+
+    private static Stream<List<@Nullable String>> linesOf(String text, boolean isOfPresentFormat) {
+        Iterable<List<@Nullable String>> lines = () -> new LookupCsv(text, isOfPresentFormat);
+        return StreamSupport.stream(lines.spliterator(), false);
     }
 
     /** Whether the nodes of a fleet that has confirmed that folder format all read the same rows from it. */
@@ -116,13 +125,10 @@ public final class LookupTable implements TableCatalog.Entry {
 
     @Override
     public Iterable<List<?>> rows(OptionalLong from, OptionalLong to) {
-        return () -> {
-            Iterable<List<@Nullable String>> lines = () -> new LookupCsv(LookupCsv.decode(csv()), isOfPresentFormat);
-            return StreamSupport.stream(lines.spliterator(), false)
-                    .skip(1)
-                    .<List<?>>map(this::typed)
-                    .iterator();
-        };
+        return () -> linesOf(LookupCsv.decode(csv()), isOfPresentFormat)
+                .skip(1)
+                .<List<?>>map(this::typed)
+                .iterator();
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.duckdb.TypedColumn;
 
 class LookupTableTest {
@@ -45,8 +47,7 @@ class LookupTableTest {
         LookupTable table = tableOf("\nk,n\na,1\n\n  \r\n a,2\n\"x\n\ny\",3\n ");
 
         assertThat(rowsOf(table)).containsExactly(List.of("a", 1L), List.of(" a", 2L), List.of("x\n\ny", 3L));
-        assertThat(rowsOf(tableOf("k\n 1\n\"\"\n\n\" \"\n")))
-                .containsExactly(List.of(" 1"), Arrays.asList((Object) null), List.of(" "));
+        assertThat(rowsOf(tableOf("k\n 1\n\n\" \"\n"))).containsExactly(List.of(" 1"), List.of(" "));
     }
 
     @Test
@@ -61,6 +62,16 @@ class LookupTableTest {
         LookupTable table = tableOf("k,n\na,1\n,\n,2\n");
 
         assertThat(rowsOf(table)).containsExactly(List.of("a", 1L), Arrays.asList(null, 2L));
+        assertThat(table.isReadAlikeBy(8)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k,n\n\"\",\"\"\na,\n", "k,n\r\na,\r\n\"\",", "k\na\n\"\"\n"})
+    void soIsOneWhoseEmptyFieldsAreQuoted(String csv) {
+        LookupTable table = tableOf(csv);
+
+        assertThat(rowsOf(table)).singleElement().extracting(List::getFirst).isEqualTo("a");
+        assertThat(table.rowCount()).isOne();
         assertThat(table.isReadAlikeBy(8)).isFalse();
     }
 
