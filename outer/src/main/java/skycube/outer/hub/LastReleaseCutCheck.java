@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,10 @@ import skycube.wire.QueryDefinition;
  */
 final class LastReleaseCutCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LastReleaseCutCheck.class);
+
+    /** What the two spellings of a cross join differ in. Quoted texts and names match too, so that nothing within them does. */
+    private static final Pattern JOIN_SPELLING =
+            Pattern.compile("INNER JOIN|ON \\(CAST\\('t' AS BOOLEAN\\)\\)| |(?<quoted>'[^']*'|\"[^\"]*\")");
 
     private final Supplier<Schema> schema;
     private final Lookups lookups;
@@ -124,10 +129,9 @@ final class LastReleaseCutCheck {
     private static String withCommaJoins(CutQuery cut) {
         return cut.outer().matches("(?s).* (RIGHT|FULL|NATURAL|POSITIONAL|ASOF) .*")
                 ? cut.outer()
-                : cut.outer()
-                        .replace("INNER JOIN", ",")
-                        .replace("ON (CAST('t' AS BOOLEAN))", "")
-                        .replace(" ", "");
+                : JOIN_SPELLING
+                        .matcher(cut.outer())
+                        .replaceAll(match -> match.group().equals("INNER JOIN") ? "," : "${quoted}");
     }
 
     private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {

@@ -77,6 +77,15 @@ class CutsOfTheLastReleaseTest {
         assertThat(standing.suspensionOf(stored(sql, takenFor))).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"'a b', ab", "'a INNER JOIN b', 'a , b'"})
+    void cutsThatDifferOnlyWithinATextAreNotAlike(String text, String takenFor) throws Exception {
+        String sql = "SELECT bytes.sum() || '%s' AS n FROM requests";
+
+        assertThat(standing.suspensionOf(stored(sql.formatted(text), sql.formatted(takenFor))))
+                .isPresent();
+    }
+
     @Test
     @KnownBug(value = "a suspect form is refused even where it did no harm", failsWith = "a subquery's order")
     void soDoesOneWhoseRowsAreTheSameInAnyOrder() throws Exception {
