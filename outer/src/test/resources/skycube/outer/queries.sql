@@ -235,6 +235,28 @@ SELECT status AS s, count(*) AS status FROM requests GROUP BY ALL HAVING status 
 SELECT code, count(*) AS status FROM (SELECT *, status AS code FROM requests) GROUP BY code HAVING status > 100
 SELECT list_transform(['x'], path -> path || r.path)[1], count(*) FROM requests r GROUP BY 1
 
+-- A name is not spelled just as a lambda's parameter is. It is a column in SELECT and HAVING, and the parameter in WHERE and ON.
+SELECT list_transform(['x'], lambda Domain: domain || r.domain)[1], count(*) FROM requests r GROUP BY 1
+SELECT list_transform([path], Domain -> domain || Domain)[1], count(*) FROM requests GROUP BY 1
+SELECT max([domain FOR Domain IN [path]][1]) FROM requests
+SELECT list_transform([domain], Other -> other || OTHER)[1], count(*) FROM requests GROUP BY 1
+SELECT list_transform([d], Domain -> domain || 'x')[1], count(*) FROM (SELECT 'y' || domain AS d FROM requests) GROUP BY 1
+SELECT list_transform([path], domain -> list_transform(['y'], Domain -> domain || Domain))[1][1], count(*) FROM requests GROUP BY 1
+SELECT domain, list_transform([count(*)], Domain -> domain || Domain)[1] FROM requests GROUP BY 1
+SELECT domain, count(*) FROM requests GROUP BY 1 HAVING list_transform(['x'], Domain -> domain)[1] <> 'x'
+SELECT count(*) AS n, list_transform([7], N -> n)[1] FROM requests
+SELECT count(*) FROM requests WHERE list_transform([domain || 'x'], Domain -> domain)[1] LIKE '%x'
+SELECT * FROM (SELECT domain, count(*) FROM requests GROUP BY 1) WHERE list_transform([domain || 'x'], Domain -> domain)[1] LIKE '%x'
+SELECT count(*) FROM requests JOIN (VALUES ('b.comx')) t(k) ON list_transform([domain || 'x'], Domain -> domain)[1] = k
+SELECT domain, (SELECT list_transform([r.domain], Domain -> domain || 'x')[1]), count(*) FROM requests r GROUP BY 1
+SELECT domain, (SELECT list_transform(['x'], Domain -> domain)[1] FROM (VALUES ('own')) t(domain)), count(*) FROM requests GROUP BY 1
+SELECT count(*) FROM requests r WHERE list_transform([{'domain': 'x'}], r -> r.domain)[1] = 'b.com'
+SELECT count(*) FROM requests WHERE list_transform([{'x': domain}], domain -> domain.x)[1] = 'b.com'
+SELECT count(*) FROM requests r WHERE list_transform([{'x': {'y': path}}], domain -> domain.x.y || r.domain)[1] LIKE '%b.com'
+SELECT list_transform([{'x': domain}], x -> x.x)[1], count(*) FROM requests GROUP BY 1
+SELECT list_transform([{'domain': 'x', 'y': path}], r -> r.domain || r.y)[1], count(*) FROM requests r GROUP BY 1
+SELECT list_transform([{'domain': 'x'}], requests -> requests.domain || r.domain)[1], count(*) FROM requests r GROUP BY 1
+
 -- Collations.
 SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'
 SELECT median(domain COLLATE NOCASE), quantile_disc(domain COLLATE NOCASE, [0.01, 0.9])::VARCHAR FROM requests WHERE domain > 'A'

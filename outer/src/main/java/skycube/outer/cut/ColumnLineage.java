@@ -186,7 +186,8 @@ final class ColumnLineage {
                 written,
                 scope.aliases(),
                 from.conditions(),
-                RecordQueryFinder.conditions(node, "where_clause", term -> scope.bind(withoutPositions(term, from))),
+                RecordQueryFinder.conditions(
+                        node, "where_clause", term -> scope.bindCondition(withoutPositions(term, from))),
                 groups,
                 Lists.concat(
                         RecordQueryFinder.conditions(node, "having", condition -> scope.bindHaving(condition, node)),
@@ -317,8 +318,8 @@ final class ColumnLineage {
         var conditions = new ArrayList<JsonNode>();
         using.forEach(name ->
                 conditions.add(comparison("COMPARE_EQUAL", column.apply(left, name), column.apply(right, name))));
-        conditions.addAll(
-                RecordQueryFinder.conditions(join, "condition", new NameScope(syntax, fields, List.of())::bind));
+        conditions.addAll(RecordQueryFinder.conditions(
+                join, "condition", new NameScope(syntax, fields, List.of())::bindCondition));
         conditionsByJoin.put(join, conditions);
         return new From(
                 type.matches("SEMI|ANTI") ? left.fields() : fields,

@@ -66,7 +66,7 @@ record LateralTable(Optional<List<Output>> outputs, List<JsonNode> conditions) {
                 .mapToObj(place -> new Output(
                         "col" + place,
                         rows.stream()
-                                .map(row -> new ColumnLineage.Definition(before.bind(row.get(place)), select))
+                                .map(row -> new ColumnLineage.Definition(before.bindCondition(row.get(place)), select))
                                 .toList()))
                 .toList();
         return new LateralTable(Optional.of(outputs), List.of());

@@ -1,15 +1,13 @@
 package skycube.outer.cut;
 
+import static skycube.outer.cut.LambdaResolver.takesLambda;
 import static skycube.outer.tree.NodeFactory.aliased;
-import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.noTable;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.aliasOf;
-import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.containsOwn;
 import static skycube.outer.tree.Trees.findOwn;
-import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isExpression;
 import static skycube.outer.tree.Trees.isSubquery;
@@ -21,18 +19,15 @@ import static skycube.outer.tree.Trees.rewriteChildren;
 import static skycube.outer.tree.Trees.same;
 import static skycube.outer.tree.Trees.sortsOf;
 import static skycube.outer.tree.Trees.tableAliasOf;
-import static skycube.outer.tree.Trees.visit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
@@ -49,9 +44,6 @@ import skycube.outer.tree.UnsupportedQueryException;
  * @param aliases the items of SELECT that are known so far
  */
 record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> aliases) {
-    /** In any other function's arguments, an arrow extracts from JSON. */
-    private static final Pattern TAKES_LAMBDA = Pattern.compile("((list|array)_)?(transform|apply|filter|reduce)");
-
     /** The items of a SELECT over those columns, with stars expanded. The scope's aliases are those items. */
     static NameScope ofSelect(DuckDbSyntaxService syntax, List<Field> columns, JsonNode select) {
         var scope = new NameScope(syntax, columns, new ArrayList<>());
@@ -85,11 +77,21 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                 && !sorts.getFirst().get("expression").hasNonNull("expr");
     }
 
-    /** A column comes before an alias. */
+    /** A column comes before an alias, and before a lambda's parameter that is not spelled just like the name. */
     JsonNode bind(JsonNode expression) {
-        return syntax.counted(resolve(
-                expression,
-                Stream.concat(columns.stream(), aliases.reversed().stream()).toList()));
+        return bind(expression, Lists.concat(columns, aliases.reversed()), columns);
+    }
+
+    /** For WHERE, ON and VALUES, where a lambda's parameter comes before a column however it is spelled. */
+    JsonNode bindCondition(JsonNode condition) {
+        return bind(condition, Lists.concat(columns, aliases.reversed()), List.of());
+    }
+
+    private JsonNode bind(JsonNode expression, List<Field> visible, List<Field> beforeParameters) {
+        Predicate<List<String>> meansColumn = names -> beforeParameters.stream()
+                        .anyMatch(field -> field.isCalled("", names.getFirst()))
+                || (names.size() > 1 && columns.stream().anyMatch(field -> field.isCalled(names.get(0), names.get(1))));
+        return syntax.counted(new LambdaResolver(node -> resolve(node, visible), meansColumn).resolve(expression));
     }
 
     /** For what is computed from groups: an alias comes before a column that is not grouped by. */
@@ -116,7 +118,7 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
     }
 
     private JsonNode bindAbove(JsonNode expression, Predicate<JsonNode> isGroup) {
-        var aliasesFirst = new NameScope(syntax, aliases.reversed(), columns.reversed());
+        List<Field> aliasesFirst = Lists.concat(aliases.reversed(), columns);
         return ofBoundedSize(rewrite(expression, node -> {
             if (!isExpression(node)) {
                 return null;
@@ -124,7 +126,7 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
             if (Builtins.isAggregate(node) || isSubquery(node) || isGroup.test(node)) {
                 return bind(node);
             }
-            return is(node, "COLUMN_REF") || takesLambda(node) ? aliasesFirst.bind(node) : null;
+            return is(node, "COLUMN_REF") || takesLambda(node) ? bind(node, aliasesFirst, columns) : null;
         }));
     }
 
@@ -199,12 +201,7 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                         resolveFrom(node.get("from_table"), visible, unshadowed));
             }
             if (takesLambda(node)) {
-                return with(
-                        node,
-                        "children",
-                        childrenOf(node).stream()
-                                .map(child -> resolveArgument(child, visible))
-                                .toList());
+                return LambdaResolver.withArguments(node, child -> resolveArgument(child, visible));
             }
             return is(node, "COLUMN_REF")
                     ? lookUp(namesOf(node), visible)
@@ -258,28 +255,14 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                 : value;
     }
 
-    private static boolean takesLambda(JsonNode node) {
-        return TAKES_LAMBDA.matcher(functionOf(node)).matches();
-    }
-
+    /** For a lambda within a subquery, which stays in its clause. */
     private JsonNode resolveArgument(JsonNode argument, List<Field> visible) {
         if (!is(argument, "LAMBDA")) {
             return resolve(argument, visible);
         }
-        var parameters = new HashSet<String>();
-        visit(argument.get("lhs"), node -> namesOf(node).forEach(name -> parameters.add(lower(name))));
-        JsonNode body = resolve(argument.get("expr"), shadowed(visible, parameters));
-        // A site names its columns without their table, so a parameter of that name would hide one.
-        List<Field> renamed = parameters.stream()
-                .filter(name -> contains(
-                        body,
-                        node -> namesOf(node).size() == 2
-                                && namesOf(node).getLast().equalsIgnoreCase(name)))
-                .map(name -> new Field("", name, columnRef("_lambda_" + name)))
-                .toList();
-        return renamed.isEmpty()
-                ? with(argument, "expr", body)
-                : with(with(argument, "lhs", resolve(argument.get("lhs"), renamed)), "expr", resolve(body, renamed));
+        Set<String> parameters =
+                LambdaResolver.parametersOf(argument).stream().map(Trees::lower).collect(Collectors.toSet());
+        return with(argument, "expr", resolve(argument.get("expr"), shadowed(visible, parameters)));
     }
 
     private List<Field> visibleWithin(JsonNode select, List<Field> visible) {

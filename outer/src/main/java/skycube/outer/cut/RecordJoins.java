@@ -72,7 +72,7 @@ final class RecordJoins {
         boolean isAsOf = join.get("ref_type").asText().equals("ASOF");
         List<JsonNode> conditions = conditionsOf(using, records.fields(), theirs, isAsOf);
         member(join, "condition")
-                .map(new NameScope(syntax, fields, List.of())::bind)
+                .map(new NameScope(syntax, fields, List.of())::bindCondition)
                 .map(Trees::conjuncts)
                 .ifPresent(conditions::addAll);
 

@@ -148,7 +148,7 @@ final class RecordQueryFinder {
             return Optional.empty();
         }
         NameScope scope = scopeOf(outer, inner.items());
-        Records records = inner.records().filteredBy(conditions(outer, "where_clause", scope::bind));
+        Records records = inner.records().filteredBy(conditions(outer, "where_clause", scope::bindCondition));
         return reaggregation.flatten(aggregation(outer, records, scope)).map(RecordsRelation.class::cast);
     }
 
@@ -158,7 +158,7 @@ final class RecordQueryFinder {
                     star, "COLUMNS, RENAME and #n among records are not served; name the columns");
         });
         NameScope scope = scopeOf(select, from.fields());
-        Records records = from.filteredBy(conditions(select, "where_clause", scope::bind));
+        Records records = from.filteredBy(conditions(select, "where_clause", scope::bindCondition));
         if (aggregates(select)) {
             Selection selection = aggregation(select, records, scope);
             selection.expressions().forEach(RecordExpressionCheck::refuseUnordered);
@@ -358,7 +358,7 @@ final class RecordQueryFinder {
     private Optional<RecordsRelation> merge(JsonNode outer, Selection inner) {
         NameScope scope = NameScope.ofSelect(syntax, inner.items(), outer);
         Selection merged = projected(outer, inner, scope);
-        List<JsonNode> where = conditions(outer, "where_clause", scope::bind);
+        List<JsonNode> where = conditions(outer, "where_clause", scope::bindCondition);
         if (where.isEmpty() || !inner.has(Trees::isWindow)) {
             return Optional.of(
                     merged.withConditions(Lists.concat(inner.having(), where), merged.qualify(), merged.distinct()));

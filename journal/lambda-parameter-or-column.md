@@ -1,0 +1,22 @@
+# A lambda's parameter was taken for a column, and the reverse
+
+**Found by** an independent test of [an earlier fix](names-with-two-meanings.md).
+
+**How it showed.** `list_transform(['x'], lambda Domain: domain || r.domain)` gave other rows than DuckDB's, marked final. `x -> x.x` was 400.
+
+**Cause.** The cutter took every name like a parameter's for that parameter. DuckDB's rule depends on the clause, for a name in another case or with a field after it:
+
+| where | such a name is |
+| --- | --- |
+| SELECT, GROUP BY, HAVING, QUALIFY, ORDER BY | a column of that SELECT's tables if there is one, and else the parameter |
+| WHERE, ON, VALUES | the parameter |
+
+A site works out every expression in a SELECT list, so a condition changed its meaning there too.
+
+**Fix.** `LambdaResolver` applies that rule, and then spells each parameter so that it means the same in any clause.
+Renaming every parameter would be simpler, but would change the cut of release 0.2's sound queries, and so [suspend them](cuts-of-the-last-release.md).
+Refusing such names would have suspended some too.
+
+**Cost.** None. `domain -> domain.x` in a SELECT list is still 400, as it fails in DuckDB.
+
+**Test.** "A name is not spelled just as a lambda's parameter is" in `queries.sql`. Eleven of its first 20 statements failed before, two of them in DuckDB itself, and those were replaced.
