@@ -25,7 +25,7 @@ public final class ConditionBudget {
 
     static final int MAX_PASSES = 4 * ConditionLimits.MAX_PASSES;
 
-    /** Each different one takes a turn of a site's DuckDB at every cut, whatever its filter. */
+    /** For one token alone. Each different one takes a turn of a site's DuckDB at every cut, whatever its filter. */
     private static final int MAX_EXPRESSIONS = 4 * ConditionLimits.MAX_EXPRESSIONS;
 
     /** So few tests cost less than totalling the view does, which only the number of queries bounds. */
@@ -87,11 +87,20 @@ public final class ConditionBudget {
                 : Optional.empty();
     }
 
-    /** Whether the sites can work out the expressions of those views too. If not, a hub must do it. */
-    public static boolean hasRoomForExpressions(Stream<View> present, List<View> wanted) {
-        Set<Column.Computed> all =
-                present.flatMap(View::computedColumns).collect(Collectors.toCollection(HashSet::new));
-        return !all.addAll(wanted.stream().flatMap(View::computedColumns).toList()) || all.size() <= MAX_EXPRESSIONS;
+    /**
+     * Whether the sites can work out the expressions of those views too. If not, a hub must do it.
+     *
+     * @param ofOwner as for {@link #refusal}
+     */
+    public static boolean hasRoomForExpressions(Stream<View> present, Stream<View> ofOwner, List<View> wanted) {
+        Set<Column.Computed> all = expressionsOf(present);
+        Set<Column.Computed> own = expressionsOf(Stream.concat(ofOwner, wanted.stream()));
+        return !all.addAll(expressionsOf(wanted.stream()))
+                || OwnerShare.allows(own.size(), all.size(), MAX_EXPRESSIONS);
+    }
+
+    private static Set<Column.Computed> expressionsOf(Stream<View> views) {
+        return views.flatMap(View::computedColumns).collect(Collectors.toCollection(HashSet::new));
     }
 
     private static boolean isCostly(ConditionLimits view) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.cube.View;
@@ -49,18 +50,35 @@ class ConditionBudgetTest {
 
     @Test
     void theSitesTakeThirtyTwoDifferentExpressionsAndAnyNumberOfEqualOnes() {
-        IntFunction<View> view = n -> Plan.compile(
-                        Schema.CDN, "SELECT count(*) FROM requests GROUP BY duckdb('path[%d]', path)".formatted(n))
-                .view();
-        for (int n = 0; n < 40; n++) {
-            if (ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(n)))) {
-                taken.add(view.apply(n));
+        List<View> own = takeExpressions(0);
+
+        assertThat(own).hasSize(32);
+        assertThat(ConditionBudget.hasRoomForExpressions(taken.stream(), own.stream(), List.of(withExpression(7))))
+                .isTrue();
+    }
+
+    @Test
+    void aTokenThatTakesAllTheExpressionsThatItCanLeavesSomeForTheNext() {
+        assertThat(Stream.of(0, 100, 200).map(first -> takeExpressions(first).size()))
+                .containsExactly(32, 8, 2);
+    }
+
+    /** As one more token. */
+    private List<View> takeExpressions(int first) {
+        var own = new ArrayList<View>();
+        for (int n = first; n < first + 40; n++) {
+            View view = withExpression(n);
+            if (ConditionBudget.hasRoomForExpressions(taken.stream(), own.stream(), List.of(view))) {
+                taken.add(view);
+                own.add(view);
             }
         }
+        return own;
+    }
 
-        assertThat(taken).hasSize(32);
-        assertThat(ConditionBudget.hasRoomForExpressions(taken.stream(), List.of(view.apply(7))))
-                .isTrue();
+    private static View withExpression(int n) {
+        return Plan.compile(Schema.CDN, "SELECT count(*) FROM requests GROUP BY duckdb('path[%d]', path)".formatted(n))
+                .view();
     }
 
     private int countTaken(int count, IntFunction<String> condition) {

@@ -111,7 +111,11 @@ public final class StandingAnswerService {
         });
         try (DuckDbSession session = cutting.shareOf(scope.owner()).open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
             CutQuery cut = QueryCutter.standing(
-                            session, schema.get(), scope.lookupsOf(catalog), sql, this::haveSitesRoom)
+                            session,
+                            schema.get(),
+                            scope.lookupsOf(catalog),
+                            sql,
+                            wanted -> haveSitesRoom(scope.owner(), wanted))
                     .cut();
             if (cut.parts().isEmpty()) {
                 throw new SqlException(
@@ -245,7 +249,9 @@ public final class StandingAnswerService {
         return compiled.get(query.id(), _ -> CompiledQuery.of(schema.get(), query));
     }
 
-    private boolean haveSitesRoom(List<View> wanted) {
-        return ConditionBudget.hasRoomForExpressions(hub.ask((it, _) -> it.standingViews()).stream(), wanted);
+    private boolean haveSitesRoom(String owner, List<View> wanted) {
+        List<View> all = hub.ask((it, _) -> it.standingViews(_ -> true));
+        List<View> own = hub.ask((it, _) -> it.standingViews(owner::equals));
+        return ConditionBudget.hasRoomForExpressions(all.stream(), own.stream(), wanted);
     }
 }
