@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param listsAll whether every group is wanted once a window is sealed
  * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
  * @param partOf the query, if that has several parts. Its answers are exact only if all their views are reported from one cut
+ * @param owner of the token that asked, if the view lists records
  */
 public record ViewDemand(
         long id,
@@ -23,7 +24,8 @@ public record ViewDemand(
         int depth,
         boolean listsAll,
         long reachMillis,
-        OptionalLong partOf) {
+        OptionalLong partOf,
+        String owner) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -36,7 +38,7 @@ public record ViewDemand(
             boolean whole,
             int depth,
             boolean listsAll) {
-        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, OptionalLong.empty());
+        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, OptionalLong.empty(), "");
     }
 
     /** The same for those panes of its windows. */
@@ -51,12 +53,28 @@ public record ViewDemand(
                 depth,
                 listsAll,
                 windows.length() + JUST_ENDED_MILLIS,
-                partOf);
+                partOf,
+                owner);
     }
 
     public ViewDemand asPartOf(long query) {
         return new ViewDemand(
-                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, OptionalLong.of(query));
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                OptionalLong.of(query),
+                owner);
+    }
+
+    public ViewDemand askedBy(String asker) {
+        return new ViewDemand(
+                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, partOf, asker);
     }
 
     /** A demand that has no end, under the view's own id. */

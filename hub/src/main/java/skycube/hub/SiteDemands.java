@@ -105,7 +105,8 @@ public final class SiteDemands {
     private static ViewDemand demand(
             QueryDefinition definition, Plan plan, long id, View view, WindowSeries windows, long until) {
         if (plan.listsRecords()) {
-            return new ViewDemand(id, view, windows, until, LISTING_REFRESH_MILLIS, true, 0, true);
+            return new ViewDemand(id, view, windows, until, LISTING_REFRESH_MILLIS, true, 0, true)
+                    .askedBy(definition.owner());
         }
         boolean whole =
                 plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();

@@ -242,6 +242,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
                         .map(ViewDemand::view)
                         .collect(Collectors.toSet()));
         retained.demand(demands, this::bind);
+        loads.listings().demand(wanted, this::bind);
     }
 
     /** Lets this node serve views with expressions that are written in DuckDB's SQL. */

@@ -73,8 +73,8 @@ final class WindowLoadRunner {
     private final Map<CompletableFuture<?>, ViewReader.Ask> underWay = new ConcurrentHashMap<>();
 
     private final Executor executor;
-    /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
-    private final BoundedTaskExecutor listings;
+    /** A search for log lines leaves no panes. */
+    private final ListingLane listings;
 
     WindowLoadRunner(ViewReader reader, ViewPaneManager panes, Executor executor, int threads) {
         this.reader = reader;
@@ -92,7 +92,11 @@ final class WindowLoadRunner {
         splits = new Lanes(new BoundedTaskExecutor(executor, threads), sealed.repairs);
         boundsReads = new BoundedTaskExecutor(executor, threads);
         this.executor = executor;
-        listings = new BoundedTaskExecutor(executor, 1);
+        listings = new ListingLane(executor);
+    }
+
+    ListingLane listings() {
+        return listings;
     }
 
     CompletableFuture<PartialTotals> load(
@@ -102,7 +106,7 @@ final class WindowLoadRunner {
         if (reader.isEmpty(ask)) {
             result.complete(PartialTotals.empty(view.result().shape()));
         } else if (view.view().listsRecords()) {
-            step(listings, result, () -> result.complete(reader.totals(ask, overflow)));
+            step(listings.of(view, span), result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
             Lanes lanes = lanesOf(ask, lanesFor(span, snapshot));
             start(ask, lanes, result, () -> readIfSmall(ask, lanes, overflow, result));
@@ -134,7 +138,7 @@ final class WindowLoadRunner {
     }
 
     /** Runs a step towards a result, unless that is no longer wanted, and fails it if the step does. */
-    static void step(BoundedTaskExecutor lane, CompletableFuture<?> result, Runnable step) {
+    static void step(Executor lane, CompletableFuture<?> result, Runnable step) {
         lane.execute(() -> {
             try {
                 if (!result.isDone()) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.cube.Column.Time.BOOKED;
 import static skycube.site.views.Rig.START;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +56,7 @@ class RecordListerTest {
     @Test
     void itsViewIsNeverTotalledAsRecordsComeAndLeavesNoPanes() {
         View view = lines(Filter.all(), 5);
-        rig.cube.keepFor(List.of(new ViewDemand(view, WindowSeries.once(SPAN), 1_000, true, 0, true)));
+        rig.cube.keepFor(List.of(demand(view, "")));
 
         assertThat(timesOf(load(view, SPAN))).hasSize(5).containsOnly(START);
         assertThat(rig.cube.stats().views()).isZero();
@@ -79,6 +81,37 @@ class RecordListerTest {
         rig.seal(SPAN.end() + 60_000, START + 60_000);
 
         assertThatThrownBy(() -> load(lines(Filter.all(), 5), SPAN)).hasCauseInstanceOf(ExpiredException.class);
+    }
+
+    @Test
+    void aTokensSearchesWaitForEachOtherButHoldUpNoOtherTokens() {
+        List<View> slow = List.of(lines(Filter.all(), 1), lines(Filter.all(), 2), lines(Filter.all(), 3));
+        View other = lines(Filter.all(), 4);
+        rig.cube.keepFor(Stream.concat(
+                        slow.stream().map(view -> demand(view, "rival")), Stream.of(demand(other, "shop")))
+                .toList());
+        rig.runTasks();
+        rig.cube.cut();
+        rig.runTasks();
+
+        var ended = new ArrayList<Integer>();
+        Consumer<View> search = view -> {
+            var _ = rig.cube
+                    .load(view, SPAN)
+                    .thenAccept(found -> ended.add(timesOf(found).size()));
+        };
+
+        slow.forEach(search);
+        assertThat(rig.tasks).as("threads").hasSize(1);
+        search.accept(other);
+        assertThat(rig.tasks).as("threads").hasSize(2);
+        rig.runTasks();
+
+        assertThat(ended).containsExactly(1, 4, 2, 3);
+    }
+
+    private static ViewDemand demand(View view, String owner) {
+        return new ViewDemand(view, WindowSeries.once(SPAN), 1_000, true, 0, true).askedBy(owner);
     }
 
     private PartialTotals load(View view, Span span) {
