@@ -161,10 +161,10 @@ public final class AnswerPages {
                     "cursor: it keeps its own place, sort and search; leave out offset, and change neither of the others");
         }
         String id = place.pinId();
-        String key = id + PageCursor.keySuffixOf(request.scope());
-        PinnedAnswers.Pin pin = pins.find(key).orElse(null);
+        PinnedAnswers.Pin pin =
+                pins.find(id + PageCursor.keySuffixOf(request.scope())).orElse(null);
         if (pin == null) {
-            PinRecoveryFile.Revision revision = recover(id, key, query, source, store);
+            PinRecoveryFile.Revision revision = recover(id, request.scope(), query, source, store);
             pin = pin(id, request.scope(), revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
         }
         if (!Objects.equals(pin.heading.query(), query) || place.offset() > pin.rows.count()) {
@@ -237,9 +237,14 @@ public final class AnswerPages {
 
     /** Finds a revision that this process does not hold for the reader. The sources give only what that reader may see. */
     private PinRecoveryFile.Revision recover(
-            String id, String key, @Nullable String query, Source source, LookBackSource store)
+            String id, ReaderScope reader, @Nullable String query, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        switch (PinRecoveryFile.redeem(key, folder, schema.get()).orElse(null)) {
+        Optional<PinRecoveryFile.Content> stored = PinRecoveryFile.redeem(
+                        id + PageCursor.keySuffixOf(reader), folder, schema.get())
+                // Release 0.2 stored no token with a pin, so one of its pins may be any token's that can read all
+                // answers.
+                .or(() -> reader.isLimited() ? Optional.empty() : PinRecoveryFile.redeem(id, folder, schema.get()));
+        switch (stored.orElse(null)) {
             case PinRecoveryFile.Revision revision -> {
                 return revision;
             }

@@ -39,7 +39,7 @@ final class CursorFolder {
     private final String owner;
 
     /** All shares of the folder have this one map, so it is its own lock. */
-    private final Map<Object, KeyFile> byLineage;
+    private final Map<KeyFile.Id, KeyFile> keyFiles;
     /** With their sizes. */
     private final Map<Path, Long> leftovers;
 
@@ -55,7 +55,7 @@ final class CursorFolder {
         files = new AtomicLong(new SecureRandom().nextLong(1L << 62));
         room = new SharedCapacity(maxBytes);
         owner = "";
-        byLineage = new HashMap<>();
+        keyFiles = new HashMap<>();
         leftovers = new ConcurrentHashMap<>();
         try (Stream<Path> left = Files.list(path)) {
             for (Path file : left.toList()) {
@@ -73,7 +73,7 @@ final class CursorFolder {
         sorting = whole.sorting;
         files = whole.files;
         room = whole.room;
-        byLineage = whole.byLineage;
+        keyFiles = whole.keyFiles;
         leftovers = whole.leftovers;
     }
 
@@ -115,19 +115,20 @@ final class CursorFolder {
         return new BlockFile(this, resolve(files.incrementAndGet() + "." + kind));
     }
 
-    /** The one file for all snapshots of those keys, until each who took it has given it back. */
+    /** The owner's one file for all snapshots of those keys, until each who took it has given it back. */
     KeyFile take(NumberedKeySet keys) {
-        synchronized (byLineage) {
-            KeyFile file = byLineage.computeIfAbsent(keys.lineage(), lineage -> new KeyFile(lineage, newFile("keys")));
+        synchronized (keyFiles) {
+            KeyFile file = keyFiles.computeIfAbsent(
+                    new KeyFile.Id(owner, keys.lineage()), id -> new KeyFile(id, newFile("keys")));
             file.users++;
             return file;
         }
     }
 
     void giveBack(KeyFile file) {
-        synchronized (byLineage) {
+        synchronized (keyFiles) {
             if (--file.users == 0) {
-                byLineage.remove(file.lineage);
+                keyFiles.remove(file.id);
                 file.delete();
             }
         }

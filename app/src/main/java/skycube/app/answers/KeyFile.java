@@ -13,15 +13,18 @@ import skycube.sql.Rows;
  * length and its bytes. Safe for any thread.
  */
 final class KeyFile {
-    final Object lineage;
+    /** A file counts against one token's share of the folder, so no other token uses it. */
+    record Id(String owner, Object lineage) {}
+
+    final Id id;
     /** Guarded by the folder. */
     int users;
 
     private final BlockFile blocks;
     private int size;
 
-    KeyFile(Object lineage, BlockFile blocks) {
-        this.lineage = lineage;
+    KeyFile(Id id, BlockFile blocks) {
+        this.id = id;
         this.blocks = blocks;
     }
 

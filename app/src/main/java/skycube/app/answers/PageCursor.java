@@ -34,11 +34,11 @@ record PageCursor(String pinId, int offset, RowSelection selection) {
     }
 
     /**
-     * What follows the id in the key under which a node keeps a reader's pin. A token with a condition has pins of its own, so another's
-     * cursor finds nothing for it. All other tokens may read every answer, and share theirs.
+     * What follows the id in the key under which a node keeps a reader's pin. Each token has pins of its own, so another's
+     * cursor finds nothing for it, and it cannot keep another's pin alive. Release 0.2 wrote no suffix.
      */
     static String keySuffixOf(ReaderScope scope) {
-        return scope.isLimited() ? "_" + HexFormat.of().toHexDigits(Digest.of(scope.owner())) : "";
+        return scope.owner().isEmpty() ? "" : "_" + HexFormat.of().toHexDigits(Digest.of(scope.owner()));
     }
 
     static boolean isFinalId(String pinId) {

@@ -2,6 +2,7 @@ package skycube.app.answers;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +22,7 @@ import skycube.sql.Rows;
 /**
  * The answers that cursors point into, and what they cost of the heap. None is dropped early: when memory is short a new
  * pin is refused instead, until the {@link PinnedAnswerWriter} has made room. The last quarter is kept for small answers, so that
- * they never wait for a huge one. Each token has its {@linkplain SharedCapacity share}, against which a pin and its rows count if it was the first to ask for them. No method waits for a disk.
+ * they never wait for a huge one. Each token has its {@linkplain SharedCapacity share}, against which its pins and their rows count in full, whoever else pages those rows. No method waits for a disk.
  */
 final class PinnedAnswers {
     /** The promised 30 s, and time for the page that carries the cursor to reach its reader. */
@@ -47,7 +48,6 @@ final class PinnedAnswers {
         final PinnedRows rows;
         final PinRecoveryFile recoveryFile;
 
-        private final String owner;
         private final Share share;
         private long expiresAt;
         private int holds;
@@ -55,7 +55,6 @@ final class PinnedAnswers {
         private Pin(String id, ReaderScope reader, AnswerHeading heading, Share share) {
             this.id = id;
             this.key = id + PageCursor.keySuffixOf(reader);
-            this.owner = reader.owner();
             this.heading = heading;
             this.rows = share.rows;
             this.recoveryFile = new PinRecoveryFile(key, heading, rows);
@@ -63,7 +62,7 @@ final class PinnedAnswers {
         }
     }
 
-    /** Revisions that differ only in coverage, and queries with equal plans, share their rows, which count once. */
+    /** One token's revisions that differ only in coverage, and its queries with equal plans, share their rows, which count once. */
     static final class Share {
         final PinnedRows rows;
         final String owner;
@@ -81,8 +80,8 @@ final class PinnedAnswers {
     private final LongSupplier elapsed;
     /** Earliest expiry first. */
     private final LinkedHashMap<String, Pin> byKey = new LinkedHashMap<>();
-    /** By the identity of the rows as they came, which it does not keep alive. */
-    private final Map<Rows, Share> shares = new WeakHashMap<>();
+    /** By the identity of the rows as they came, which it does not keep alive, and then by owner. */
+    private final Map<Rows, Map<String, Share>> shares = new WeakHashMap<>();
     /** Oldest first. */
     private final LinkedHashSet<Share> movable = new LinkedHashSet<>();
 
@@ -105,15 +104,13 @@ final class PinnedAnswers {
      * @param id null for any
      */
     synchronized Optional<Pin> pin(@Nullable String id, ReaderScope reader, AnswerHeading heading, Rows rows) {
-        String suffix = PageCursor.keySuffixOf(reader);
         dropExpired();
-        Share share =
-                Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows), reader.owner()));
+        Share share = Objects.requireNonNullElseGet(
+                shares.getOrDefault(rows, Map.of()).get(reader.owner()),
+                () -> new Share(new PinnedRows(rows), reader.owner()));
         Optional<Pin> known = id != null
-                ? Optional.ofNullable(byKey.get(id + suffix))
-                : share.pins.stream()
-                        .filter(pin -> pin.heading.equals(heading) && pin.key.equals(pin.id + suffix))
-                        .findFirst();
+                ? Optional.ofNullable(byKey.get(id + PageCursor.keySuffixOf(reader)))
+                : share.pins.stream().filter(pin -> pin.heading.equals(heading)).findFirst();
         return known.or(() -> admit(
                         new Pin(id != null ? id : HexFormat.of().toHexDigits(ids.nextLong()), reader, heading, share),
                         rows))
@@ -171,13 +168,13 @@ final class PinnedAnswers {
         // An answer beyond any share must still be readable. At half the budget, only one such is held at a time.
         long rowBytes = share.pins.isEmpty() ? Math.min(rows.memoryBytes(), budgetBytes / 2) : 0;
         long bytes = ownBytes(pin.heading) + rowBytes;
-        if (!memory.tryTakeAll(pin.owner, bytes, bytes > budgetBytes / 1_000 ? budgetBytes : Long.MAX_VALUE)) {
+        if (!memory.tryTakeAll(share.owner, bytes, bytes > budgetBytes / 1_000 ? budgetBytes : Long.MAX_VALUE)) {
             return Optional.empty();
         }
         if (rowBytes >= LEAST_MOVED_BYTES && rows.listing().isPresent()) {
             movable.add(share);
         }
-        shares.put(rows, share);
+        shares.computeIfAbsent(rows, _ -> new HashMap<>()).put(share.owner, share);
         share.pins.add(pin);
         share.chargedBytes += rowBytes;
         return Optional.of(pin);
@@ -207,10 +204,10 @@ final class PinnedAnswers {
     private void drop(Pin pin) {
         Share share = pin.share;
         share.pins.remove(pin);
-        memory.giveBack(pin.owner, ownBytes(pin.heading));
+        memory.giveBack(share.owner, ownBytes(pin.heading));
         discards.add(pin.recoveryFile::discard);
         if (share.pins.isEmpty()) {
-            share.rows.original().ifPresent(shares::remove);
+            share.rows.original().map(shares::get).ifPresent(byOwner -> byOwner.remove(share.owner));
             discharge(share);
             discards.add(share.rows::discard);
         }

@@ -14,21 +14,21 @@ import skycube.cube.NumberedKeySet;
 
 class CursorFolderTest {
     @Test
-    void tokensThatUseAFileOfKeysAtOnceAreAllCounted(@TempDir Path path) throws IOException {
+    void requestsThatUseAFileOfKeysAtOnceAreAllCounted(@TempDir Path path) throws IOException {
         var folder = new CursorFolder(path, 1_000);
         NumberedKeySet keys = NumberedKeySet.unindexed();
-        KeyFile held = folder.take(keys);
+        KeyFile held = folder.shareOf("a").take(keys);
 
         try (var threads = Executors.newCachedThreadPool()) {
-            List<CompletableFuture<Void>> tokens = Stream.of("a", "b", "c", "d")
+            List<CompletableFuture<Void>> requests = Stream.of("a", "a", "a", "a")
                     .map(folder::shareOf)
                     .map(share -> CompletableFuture.runAsync(() -> takeAndGiveBackOften(share, keys), threads))
                     .toList();
-            tokens.forEach(CompletableFuture::join);
+            requests.forEach(CompletableFuture::join);
         }
 
         assertThat(held.users).isOne();
-        assertThat(folder.take(keys)).isSameAs(held);
+        assertThat(folder.shareOf("a").take(keys)).isSameAs(held);
     }
 
     private static void takeAndGiveBackOften(CursorFolder share, NumberedKeySet keys) {

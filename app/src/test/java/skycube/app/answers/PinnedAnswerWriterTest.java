@@ -37,6 +37,8 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.outer.Quota;
+import skycube.outer.ReaderScope;
 import skycube.sql.BoundedGroups;
 import skycube.sql.DetachedRows;
 import skycube.sql.Plan;
@@ -185,6 +187,41 @@ class PinnedAnswerWriterTest {
         pages.tidy();
         assertThat(folder).isEmptyDirectory();
         assertThat(cursorFolder.heldBytes()).isZero();
+    }
+
+    @Test
+    void aTokenThatHasStoppedPagingPaysNothingForAnotherThatGoesOn() throws Exception {
+        var cursorFolder = new CursorFolder(folder, AMPLE_BYTES);
+        var pages = new AnswerPages(() -> Schema.CDN, AMPLE_BYTES, cursorFolder, elapsed::get);
+        Answer answer = grown(LISTING, 1_000).answer();
+        pages.first("q", answer, requestOf("first"));
+        List<Path> ofFirst = Stream.concat(files(".keys").stream(), files(".totals").stream())
+                .toList();
+        String cursor = cursorOf(pages.first("q", answer, requestOf("second")).orElseThrow());
+
+        for (int round = 0; round < 2; round++) {
+            elapsed.addAndGet(PinnedAnswers.HOLD_MILLIS - 1);
+            pages.next("q", cursor, requestOf("second"), () -> answer, _ -> answer);
+            pages.tidy();
+        }
+
+        assertThat(ofFirst).hasSize(2).allSatisfy(file -> assertThat(file).doesNotExist());
+        assertThatThrownBy(() -> pages.next("q", cursor, requestOf("first"), () -> answer, _ -> answer))
+                .hasMessageContaining("gone");
+    }
+
+    @Test
+    void aCursorThatTheLastReleaseStoredUnderNoTokenOutlastsTheUpgrade() throws Exception {
+        Revision revision = grown(LISTING, 1_000);
+        String cursor = pin(pages(AMPLE_BYTES), revision);
+
+        assertThat(pages(AMPLE_BYTES).next("q", cursor, requestOf("named"), revision::answer, _ -> revision.answer()))
+                .isNotNull();
+    }
+
+    private static PageRequest requestOf(String owner) {
+        var scope = new ReaderScope(owner, Optional.empty(), List.of(), Quota.UNLIMITED);
+        return new PageRequest(4, 0, RowSelection.ALL, HeadingDetailLevel.FULL, scope);
     }
 
     @Test
