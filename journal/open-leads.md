@@ -14,7 +14,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| tokens | An answer that two tokens page counts against the first, even while only the second renews it. Untried shares: one listing for each owner in a lane of two; `OwnerShare` for the 32 expressions |
 | simulator | Seeds 9200120, 9200143 and 9200167 fail on f300d8ed, and are untraced |
 | nodes | `DataFolder.lock` exits with 2 on a passing I/O error, a quota or a lack of inodes |
 | Kafka | If retention removes a `#Fields` record that only reorders columns, later records may be misread. The package lacks `jdk.naming.dns`, so it may not find a KDC through DNS |
@@ -40,7 +39,7 @@ and two narrower excuses of the simulator's judges, with which seeds 9101432, 91
 | fault | where |
 | --- | --- |
 | a link's earlier targets | `MissedSymlinkTargetFinder`: `addTo` looks for a link only in the last name, `livedBetween` allows no overlap, and `sharesEnds` drops the files between |
-| rare spellings | `LookupCsv.blankLines` knows no quotes, `NameScope` lowers a parameter's case, and `LinePattern.isAscii` sees no escapes |
+| rare spellings | `LinePattern.isAscii` sees no escapes |
 | exit status 2 | `PostgresPort` lacks `UNAVAILABLE`; `NodeCredentials.check` |
 | the end of a certificate | `NodeCredentials.expiry` |
 | a refused site's answers | probably `SqlApi`, which passes on only an accepted loss. The backup lacked its checkpoint and Raft's files, and the hubs went back to the same moment |
