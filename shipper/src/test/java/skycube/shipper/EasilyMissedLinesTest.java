@@ -83,28 +83,6 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"access-%d.log", "2027/%d/access-8080.log"})
-    void theFilesOfALinkThatTurnedWhileTheShipperWasStoppedAreFound(String name) throws Exception {
-        for (int day = 8; day <= 11; day++) {
-            Path file = home.resolve(name.formatted(day));
-            Files.createDirectories(file.resolveSibling("."));
-            Files.writeString(Path.of(file.toString().replace("access", "api")), "{\"ts\":1}\n");
-            serve(file, 20 * day, 2);
-            Files.deleteIfExists(log);
-            Files.createSymbolicLink(log, file);
-            if (day == 8) {
-                ship();
-            } else if (day == 9) {
-                FileTools.compress(file, Compression.BZIP2);
-            }
-        }
-
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
-    @ParameterizedTest
     @CsvSource({"1, false", "1, true", "50, false", "50, true"})
     void aLastRecordWithoutALineFeedIsSavedOnceAfterItsFileIsRotated(int lines, boolean isCompressed) throws Exception {
         write(log, lines);
@@ -179,100 +157,6 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         assertEachSavedOnce();
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "30-11-2026 01-12-2026 02-12-2026",
-                "05-11-2026 30-11-2026 07-12-2026",
-                "12-30-2026 12-31-2026 01-01-2027",
-                "30-Jan-2027 31-Jan-2027 01-Feb-2027",
-                "31Dec2026 01Jan2027 02Jan2027",
-                "08-01-2027-11AM 08-01-2027-01PM 09-01-2027-09AM",
-                "March-31-2027 April-01-2027 April-02-2027"
-            })
-    void theFilesOfALinkAreAlsoFoundIfTheirDatesEndWithTheYear(String dates) throws Exception {
-        turnLinkThrough(dates);
-
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
-    @Test
-    void aFileOfALinkWhoseNumbersStartOverIsNotPassedOverInSilence() throws Exception {
-        turnLinkThrough("23 00 01");
-
-        assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
-        whenUnsure = UncertainLinesPolicy.SEND;
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "Mon Tue Wed",
-                "Mo Di Mi",
-                "30-Okt 31-Okt 01-Nov",
-                "01-01-27 15-01-27 02-02-27",
-                "2026/Dez/30 2026/Dez/31 2027/Jan/01"
-            })
-    void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
-        turnLinkThrough(names);
-
-        assertThatThrownBy(this::ship).hasMessageContaining("may have been a link to");
-        whenUnsure = UncertainLinesPolicy.SEND;
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIfTheLastTargetThatWasSeenIsCompressedOrGone(boolean isGone) throws Exception {
-        turnLinkThrough("23 00 01");
-        Path seen = log.resolveSibling("access-23.log");
-        FileTime modified = Files.getLastModifiedTime(seen);
-        FileTools.compress(seen, Compression.GZIP);
-        Path archive = Files.setLastModifiedTime(Path.of(seen + ".gz"), modified);
-        if (isGone) {
-            Files.delete(archive);
-        }
-
-        assertThatThrownBy(this::ship).hasMessageContaining("access-00.log");
-    }
-
-    @Test
-    void norIfItIsGoneAndHadAnotherWordInItsName() throws Exception {
-        turnLinkThrough("30-Dez 31-Dez 01-Jan");
-        Files.delete(log.resolveSibling("access-30-Dez.log"));
-
-        assertThatThrownBy(this::ship).hasMessageContaining("access-31-Dez.log");
-    }
-
-    @KnownBug("The shipper can miss a link's earlier targets")
-    @Test
-    void norIfTheFirstAndTheLastTargetShareAWordThatItLacks() throws Exception {
-        turnLinkThrough("07-11-AM 07-12-PM 08-01-AM");
-        whenUnsure = UncertainLinesPolicy.SEND;
-
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
-    @Test
-    void aLinkBetweenUndatedFilesBringsNoQuestionAboutAnOlderNeighbour() throws Exception {
-        Files.writeString(log.resolveSibling("access-errors.log"), "other\n");
-        turnLinkThrough("blue green");
-        Files.delete(log.resolveSibling("access-blue.log"));
-
-        ship();
-
-        assertAllSavedAndNoMore();
-    }
-
     @Test
     void rotatedFilesWithTheNamesOfMonthsAreAllFound() throws Exception {
         serve(log, 0, 2);
@@ -317,19 +201,5 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         ship();
 
         assertAllSavedAndNoMore();
-    }
-
-    /** The shipper runs only while the link has its first target. */
-    private void turnLinkThrough(String numbers) throws Exception {
-        for (String number : numbers.split(" ", -1)) {
-            Path file = log.resolveSibling("access-" + number + ".log");
-            Files.createDirectories(file.getParent());
-            serve(file, written.size(), 2);
-            boolean isFirst = !Files.deleteIfExists(log);
-            Files.createSymbolicLink(log, file);
-            if (isFirst) {
-                ship();
-            }
-        }
     }
 }

@@ -3,14 +3,17 @@ package skycube.shipper.files;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Lets the English names of months, weekdays and a day's halves in a file's name count as numbers, so that its dates can be compared. */
 final class DateWords {
     private static final Pattern WORD = Pattern.compile("(?<!\\p{L})[A-Za-z]{3,9}(?!\\p{L})");
     private static final Pattern HOUR = Pattern.compile("(?i)(\\d\\d?)([AP])M(?!\\p{L})");
+    private static final String WEEKDAY = "-0-";
     private static final Map<String, String> NUMBERS = numbers();
 
     private DateWords() {}
@@ -26,13 +29,21 @@ final class DateWords {
                 .replaceAll(word -> NUMBERS.getOrDefault(word.group().toUpperCase(Locale.ROOT), word.group()));
     }
 
+    static List<String> weekdaysIn(String name) {
+        return WORD.matcher(name)
+                .results()
+                .map(MatchResult::group)
+                .filter(word -> WEEKDAY.equals(NUMBERS.get(word.toUpperCase(Locale.ROOT))))
+                .toList();
+    }
+
     private static Map<String, String> numbers() {
         var numbers = new HashMap<String, String>();
         for (Month month : Month.values()) {
             numbers.put(month.name(), "-" + month.getValue() + "-");
         }
         for (DayOfWeek day : DayOfWeek.values()) {
-            numbers.put(day.name(), "-0-");
+            numbers.put(day.name(), WEEKDAY);
         }
         Map.copyOf(numbers).forEach((name, number) -> numbers.put(name.substring(0, 3), number));
         return numbers;

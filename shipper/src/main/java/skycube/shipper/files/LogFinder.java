@@ -31,7 +31,7 @@ public final class LogFinder {
     private record Sought(Path log, boolean isNamed) {}
 
     /**
-     * @param linkTargets for each log, the files to which it has been a symbolic link. They are followed as rotated
+     * @param linkTargets for each log, the files to which a symbolic link in its path has led. They are followed as rotated
      *     files for as long as they exist, and the finder keeps the map up to date.
      */
     public LogFinder(
@@ -89,8 +89,9 @@ public final class LogFinder {
         var folders = new TreeMap<Path, Map<String, Sought>>();
         for (Path log : logs) {
             SortedSet<Path> targets = linkTargets.computeIfAbsent(log, _ -> new TreeSet<>());
-            if (Files.isSymbolicLink(log)) {
-                targets.add(targetOf(log));
+            Path present = resolved(log);
+            if (!present.equals(log)) {
+                targets.add(present);
             }
             var gone = new ArrayList<Path>();
             for (Path target : targets) {

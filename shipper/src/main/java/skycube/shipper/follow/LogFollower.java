@@ -15,7 +15,6 @@ import skycube.shipper.files.FolderSearch;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.files.LogLocks;
-import skycube.shipper.files.MissedSymlinkTargetFinder;
 import skycube.shipper.files.OpenFiles;
 import skycube.shipper.progress.FileProgress;
 import skycube.shipper.progress.ProgressTable;
@@ -55,6 +54,7 @@ public final class LogFollower implements Closeable {
     private final LogLocks locks;
     private final OpenFiles files;
     private final MovedFileFinder movedFiles;
+    private final MissedSymlinkTargetFinder missedTargets;
     private final EmptyLogTracker emptyLogs;
     private final UnsentLineReader unsent;
     private final FileHeaders headers;
@@ -77,9 +77,6 @@ public final class LogFollower implements Closeable {
         logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
         earlierLogs = Set.copyOf(locations.logs().keySet());
         locations.logs().keySet().retainAll(logs);
-        for (var log : locations.logs().entrySet()) {
-            MissedSymlinkTargetFinder.addTo(log.getValue(), log.getKey(), options.whenUnsure());
-        }
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, locations.logs(), locations.places(), locks);
         files = new OpenFiles(finder, locks);
@@ -89,6 +86,7 @@ public final class LogFollower implements Closeable {
         headers = new FileHeaders(options.format(), progress, logs, storedHeaders);
         unsent = new UnsentLineReader(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
+        missedTargets = new MissedSymlinkTargetFinder(options, progress, locations, storedHeaders, search);
         missingHeaders = new MissingHeaderRestorer(options.format(), search, logs);
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
         movedFiles = new MovedFileFinder(search, places);
@@ -99,6 +97,7 @@ public final class LogFollower implements Closeable {
     /** Skips what is not to be sent, and returns the marks of the new logs, for which the site must be asked. */
     public List<Long> begin(boolean isFirstStart) throws IOException {
         long nowMillis = System.currentTimeMillis();
+        missedTargets.beforeLook(nowMillis);
         List<LogFile> found = files.look();
         headers.readBeginnings(found);
         for (LogFile file : found) {
@@ -114,6 +113,7 @@ public final class LogFollower implements Closeable {
     public Look read(Mode mode) throws IOException {
         progress.advance(1);
         long nowMillis = System.currentTimeMillis();
+        missedTargets.beforeLook(nowMillis);
         LogReader.Batch batch = reader.read(mode == Mode.AHEAD);
         boolean hasFoundFile = emptyLogs.update(batch.files(), nowMillis);
         hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
@@ -158,6 +158,7 @@ public final class LogFollower implements Closeable {
 
     /** Notes where the files are, and keeps those with unread lines open, so that they can be read later. */
     public void holdUnread() throws IOException {
+        missedTargets.beforeLook(System.currentTimeMillis());
         reader.holdUnread();
     }
 

@@ -37,6 +37,11 @@ public record TimeSpan(long firstMillis, long lastMillis) {
         return firstTime(LineBoundaries.forwards(lines), format);
     }
 
+    /** Spans that only touch do not overlap, since a log's times may be whole seconds. */
+    public boolean overlaps(TimeSpan other) {
+        return firstMillis < other.lastMillis && other.firstMillis < lastMillis;
+    }
+
     private static Optional<TimeSpan> ofAll(LogContent content, LineFormat format) throws IOException {
         Optional<Long> first = Optional.empty();
         Optional<Long> last = Optional.empty();
@@ -50,7 +55,7 @@ public record TimeSpan(long firstMillis, long lastMillis) {
         return of(first, last);
     }
 
-    private static Optional<Long> lastIn(byte[] lines, LineFormat format) {
+    public static Optional<Long> lastIn(byte[] lines, LineFormat format) {
         return firstTime(LineBoundaries.backwards(lines), format);
     }
 
