@@ -14,8 +14,8 @@ record RegexLayout(LinePattern pattern, Escapes escapes) implements LineLayout {
     public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
         Matcher groups = pattern.matcher(line.stripTrailing());
         return groups.matches()
-                ? mapping.apply(
-                        name -> groups.group(name) instanceof String value ? escapes.undo(pattern.bytesOf(value)) : "")
+                ? mapping.apply(name ->
+                        groups.group(name) instanceof String value ? escapes.undo(LinePattern.bytesOf(value)) : "")
                 : ParsedLine.Misfit.ofLayout("the line does not have the format's layout");
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -126,6 +127,15 @@ class FormatResolverTest {
 
         assertThat(read(format, "1799082005§/ç§2s")).contains("\"/ç\"");
         assertThat(format.parse("GET /prüfung".getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
+    }
+
+    @Test
+    void aPatternOfAsciiAloneMatchesSuchALetterAsOneCharacter() {
+        for (String letter : List.of("\\xfc", "\\p{L}", ".")) {
+            LineFormat format = new FormatFile("layout = json\nts = time t\nskip = .*/pr" + letter + "fung").toFormat();
+
+            assertThat(format.parse("GET /prüfung".getBytes(UTF_8))).isInstanceOf(ParsedLine.NoRequest.class);
+        }
     }
 
     @Test
