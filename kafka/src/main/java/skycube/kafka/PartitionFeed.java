@@ -2,7 +2,9 @@ package skycube.kafka;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -30,6 +32,10 @@ final class PartitionFeed {
     private final PartitionSender sender;
     private final Consumer<OffsetAndMetadata> seek;
     private final PartitionEnds ends = new PartitionEnds();
+
+    /** The offsets just after records that Kafka has deleted unread. A batch ends at each, since a header may be among those. */
+    private final NavigableSet<Long> gapEnds = new TreeSet<>();
+
     private RecordBuffer buffer = new RecordBuffer(NOT_RESUMED);
     private Progress progress;
     private Progress committed;
@@ -41,7 +47,6 @@ final class PartitionFeed {
     /** The size of the last batch, until its records are no longer needed. */
     private long sentBytes;
 
-    private long deletedBefore;
     private long toldMillis;
     private long notedDone = NOT_RESUMED;
     private long notedNanos;
@@ -100,7 +105,7 @@ final class PartitionFeed {
     }
 
     void onDeletedBefore(long offset) {
-        deletedBefore = offset;
+        gapEnds.add(offset);
         buffer.add(List.of(), new OffsetAndMetadata(offset));
     }
 
@@ -122,6 +127,7 @@ final class PartitionFeed {
         Outcome outcome = request.resultNow();
         request = null;
         progress = outcome.progress();
+        gapEnds.headSet(progress.done(), true).clear();
         rejected = outcome.rejected();
         obstacle = outcome.obstacle();
         sentBytes = rejected.isEmpty() ? 0 : sentBytes;
@@ -136,7 +142,7 @@ final class PartitionFeed {
     /** @param isDue whether a batch that is not full is to go too */
     void cutBatch(long batchBytes, boolean isDue) {
         if (request == null && obstacle == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
-            long end = buffer.endOfBatch(batchBytes);
+            long end = Math.min(buffer.endOfBatch(batchBytes), gapEnds.isEmpty() ? Long.MAX_VALUE : gapEnds.first());
             progress = progress.withBatchTo(end, buffer.countBefore(end), sender.formatHash());
         }
     }
@@ -167,10 +173,11 @@ final class PartitionFeed {
         long millis = ends.caughtUpAt(sent.batchEnd());
         if (sent.hasBatch()) {
             RecordBuffer.Taken taken = buffer.takeBefore(sent.batchEnd());
-            boolean isWhole = sent.done() >= deletedBefore;
+            boolean isWhole = gapEnds.isEmpty();
+            boolean hasGap = !isWhole && gapEnds.first() <= sent.batchEnd();
             sentBytes = taken.bytes();
             toldMillis = millis;
-            request = begin(() -> sender.send(sent, taken, millis, isWhole));
+            request = begin(() -> sender.send(sent, taken, millis, isWhole, hasGap));
         } else if (!isNoted() || System.nanoTime() - notedNanos > NOTE_NANOS) {
             notedDone = sent.done();
             notedNanos = System.nanoTime();

@@ -1,5 +1,7 @@
 package skycube.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +17,9 @@ final class PartitionHeaders {
 
     /** It notes the headers in place of a format that has no use for them, since that format may be the wrong one. */
     private static final LineFormat ANY_WITH_HEADERS = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+
+    private static final List<String> UNKNOWN =
+            ANY_WITH_HEADERS.withUnknownColumns().headers();
 
     private final LineFormat reader;
     private final LineFormat keeper;
@@ -49,13 +54,25 @@ final class PartitionHeaders {
         }
     }
 
+    /** Makes the columns unknown until the next header, unless the partition has never had one. Returns whether it did. */
+    boolean forget() {
+        boolean hasHeaders = usesHeaders() && !unlessNone(reader).isEmpty();
+        if (hasHeaders) {
+            UNKNOWN.forEach(header -> reader.noteIfHeader(header.getBytes(UTF_8)));
+        }
+        return hasHeaders;
+    }
+
     List<String> present() {
         return usesHeaders() ? keeper.headers() : unlessNone(keeper);
     }
 
     /** It is empty if no header was understood, since the record may then need one that was itself rejected. */
     List<String> neededBy(ConsumerRecord<byte[], byte[]> record) {
-        return unlessNone(RejectedRecord.readerOf(record, keeper));
+        // A copy that said that its columns are unknown could not be read by any format.
+        return unlessNone(keeper.after(RejectedRecord.readerOf(record, keeper).headers().stream()
+                .filter(header -> !UNKNOWN.contains(header))
+                .toList()));
     }
 
     private static List<String> unlessNone(LineFormat reader) {

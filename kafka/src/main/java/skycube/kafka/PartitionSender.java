@@ -151,12 +151,18 @@ final class PartitionSender {
     /**
      * @param caughtUpMillis a time at which the partition had no record beyond this batch, or 0
      * @param isWhole false if Kafka has deleted some of the batch's records
+     * @param hasGap whether the records after this batch may follow a header that Kafka has deleted
      */
-    Outcome send(Progress progress, RecordBuffer.Taken taken, long caughtUpMillis, boolean isWhole)
+    Outcome send(Progress progress, RecordBuffer.Taken taken, long caughtUpMillis, boolean isWhole, boolean hasGap)
             throws InterruptedException {
         note(progress);
         var headers = new PartitionHeaders(format, progress);
         Batch batch = batchOf(progress, taken.records(), headers, caughtUpMillis);
+        if (hasGap && headers.forget()) {
+            LOG.error(
+                    "A #Fields record of {} may be among those that Kafka deleted. Records go to the rejected topic until the next one",
+                    producer);
+        }
         var after = new Progress(progress.batchEnd(), progress.batchEnd(), site, taken.epoch(), headers.present());
         try {
             return switch (deliverOnceInService(batch)) {

@@ -174,6 +174,31 @@ class PartitionFeedTest {
         assertThat(new String(Zstd.decompress(batch.body()), UTF_8)).contains("\"bytes\":512");
     }
 
+    @Test
+    void recordsThatFollowDeletedOnesAreNotReadByAnEarlierHeader() throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        String line = "2023-11-04\t17:00:00\t404\t200\ta.b\t/x";
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        sendNext(first, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem");
+        first.onDeletedBefore(5);
+        first.onFetched(
+                List.of(new ConsumerRecord<>("edge", 0, 5, null, line.getBytes(UTF_8))), new OffsetAndMetadata(6));
+        first.cutBatch(Long.MAX_VALUE, true);
+        assertThat(new String(Zstd.decompress(commitAndSend(first).body()), UTF_8))
+                .doesNotContain("\"status\":404");
+
+        PartitionFeed second = resumed(Progress.of(first.progress().toOffset("id"), "id"));
+        rejectsAll = true;
+        assertThat(new String(Zstd.decompress(sendNext(second, line).body()), UTF_8))
+                .contains("skycube_unfit");
+        assertThat(second.rejected().getFirst().fields()).isEmpty();
+
+        rejectsAll = false;
+        sendNext(second, "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem");
+        assertThat(new String(Zstd.decompress(sendNext(second, line).body()), UTF_8))
+                .contains("\"status\":200");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cloudfront", "json"})
     void aRejectedRecordIsLaterReadByItsOwnHeader(String firstFormat) throws InterruptedException {
