@@ -81,11 +81,7 @@ public final class DataFolder implements AutoCloseable {
             closeToOthers(folder);
             return data;
         } catch (IOException e) {
-            // A full disk is no mistake in the setup, so a supervisor should try again.
-            int exitCode = path.toFile().getTotalSpace() > 0 && path.toFile().getUsableSpace() == 0
-                    ? CommandFailure.BROKEN
-                    : CommandFailure.MISCONFIGURED;
-            throw new CommandFailure(exitCode, "cannot use the data folder " + path + ": " + e);
+            throw CommandFailure.ofFile("cannot use the data folder " + path, e);
         }
     }
 

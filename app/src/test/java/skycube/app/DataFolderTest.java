@@ -2,6 +2,7 @@ package skycube.app;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,17 @@ class DataFolderTest {
 
         DataFolder.lock(folder, "hub east").close();
         assertThat(Files.getPosixFilePermissions(folder)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    @Test
+    void aFailedWriteInvitesAnotherStartButAWrongPathDoesNot() throws IOException {
+        Files.createSymbolicLink(folder.resolve("identity"), Path.of("/dev/full"));
+        Path file = Files.createFile(folder.resolve("file"));
+
+        assertThat(Stream.of(folder, file, file.resolve("below")))
+                .map(path -> catchThrowableOfType(CommandFailure.class, () -> DataFolder.lock(path, "hub east"))
+                        .exitCode())
+                .containsExactly(CommandFailure.BROKEN, CommandFailure.MISCONFIGURED, CommandFailure.MISCONFIGURED);
     }
 
     @Test

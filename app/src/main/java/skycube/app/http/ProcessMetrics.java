@@ -37,7 +37,7 @@ final class ProcessMetrics {
                         "process_cpu_seconds_total", "Processor time of this process.", cpu.toMillis() / 1e3));
         metrics.gauge(
                 "skycube_certificate_expiry_timestamp_seconds",
-                "When the certificate that this node uses expires.",
+                "When the first of the certificates that this node uses expires.",
                 node.credentials().expiry().getEpochSecond());
     }
 }

@@ -60,7 +60,9 @@ record PostgresPort(PostgresServer server) {
 
             return new PostgresPort(server);
         } catch (IOException e) {
-            throw new CommandFailure("cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());
+            throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE,
+                    "cannot listen on " + address + " for PostgreSQL's protocol: " + e.getMessage());
         }
     }
 }

@@ -57,9 +57,12 @@ public final class NodeCredentials {
         return new CertificateCatalogSigner(nodeKeys, trust);
     }
 
-    /** When the certificate in use at the link and log ports expires. */
+    /** When the first of the certificates in use expires. */
     public Instant expiry() {
-        return nodeKeys.inUse().certificate().getNotAfter().toInstant();
+        return allKeys()
+                .map(keys -> keys.inUse().certificate().getNotAfter().toInstant())
+                .min(Instant::compareTo)
+                .orElseThrow();
     }
 
     /** The edition of {@code ca.pem} that is in use. */
@@ -142,7 +145,9 @@ public final class NodeCredentials {
         }
         Instant expiry = certificate.getNotAfter().toInstant();
         if (expiry.isBefore(Instant.now())) {
+            // A machine can boot with a wrong clock, so a supervisor should try again.
             throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE,
                     "%s expired at %s; if this machine's clock is right, %s".formatted(file, expiry, ADVICE));
         }
     }

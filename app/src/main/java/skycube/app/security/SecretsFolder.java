@@ -106,7 +106,7 @@ public record SecretsFolder(Path folder) {
         } catch (NoSuchFileException _) {
             throw new CommandFailure(file + " is missing; run `skycube init`, or copy it from where that was run");
         } catch (IOException e) {
-            throw new CommandFailure("cannot read " + file + ": " + e);
+            throw CommandFailure.ofFile("cannot read " + file, e);
         }
     }
 

@@ -60,7 +60,7 @@ public record Topology(
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(file + ": " + e.getMessage());
         } catch (IOException e) {
-            throw new CommandFailure("cannot read the topology: " + e);
+            throw CommandFailure.ofFile("cannot read the topology", e);
         }
     }
 

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.app.CommandFailure;
 import skycube.app.NodeSetup;
 import skycube.app.SmallCluster;
 import skycube.app.SystemClock;
@@ -36,6 +37,11 @@ class PostgresPortTest {
                     var connection = connect(server.port(), verified, operator);
                     var row = connection.createStatement().executeQuery("SHOW skycube.partial")) {
                 assertThat(row.next()).isTrue();
+                assertThatThrownBy(() -> PostgresPort.open(node, OuterSqlComponents.of(hubCaller), node.openAudit()))
+                        .as("a busy port")
+                        .isInstanceOfSatisfying(
+                                CommandFailure.class,
+                                failure -> assertThat(failure.exitCode()).isEqualTo(CommandFailure.UNAVAILABLE));
                 assertThatThrownBy(() -> connect(server.port(), "sslmode=disable", operator))
                         .hasMessageContaining("needs TLS");
                 assertThatThrownBy(() -> connect(

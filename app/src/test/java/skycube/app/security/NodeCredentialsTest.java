@@ -95,6 +95,25 @@ class NodeCredentialsTest {
     }
 
     @Test
+    void aClockPastTheCertificatesEndDoesNotEndTheRestarts() {
+        SecretsFolder.write(file, WrongFile.EXPIRED.content.apply(cluster));
+
+        assertThatThrownBy(() -> cluster.open("fra-1"))
+                .isInstanceOfSatisfying(
+                        CommandFailure.class,
+                        failure -> assertThat(failure.exitCode()).isEqualTo(CommandFailure.UNAVAILABLE));
+    }
+
+    @Test
+    void theEndThatIsReportedIsThatOfTheCertificateForHttpsIfItComesFirst() {
+        Credential https = cluster.authority().issueForHosts("fra-1", List.of("localhost"), Instant.now(), A_DAY);
+        SecretsFolder.write(cluster.secrets().httpsCredential("fra-1"), https.pem());
+
+        assertThat(cluster.open("fra-1").credentials().expiry())
+                .isEqualTo(https.certificate().getNotAfter().toInstant());
+    }
+
+    @Test
     void aNodesCertificateInPlaceOfTheAuthoritysIsNamedAsSuch() {
         SecretsFolder.write(cluster.secrets().authorityCertificate(), own(cluster, "fra-2"));
 
