@@ -7,3 +7,5 @@
 **Fix.** `bin/release` adds the module.
 
 **Test.** `bin/check-release` asks the packaged runtime for that mechanism. No broker with Kerberos was tried.
+
+A later reading found that `jdk.naming.dns`, by which Kerberos looks up a KDC, was missing for the same reason. It is added and checked likewise.
