@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,7 @@ class RealSourcesTest {
                                 bytes <= 0 || bytes == 500 ? -1 : bytes) // The first batches have no good message.
                         .mapToObj("syslog.example /é\"] 200 %d 5"::formatted)
                         .toList());
+        Files.writeString(home.resolve("input.log"), "syslog.example /unchanged 304 - 5\n", StandardOpenOption.APPEND);
         NodeHttpClient node = cluster.clients().ingestAt("s0").getFirst();
         String documented = Files.readString(Path.of("../docs/ingest.md"))
                 .replaceFirst("(?s).*\n(destination skycube \\{.*?\n};).*", "$1")
@@ -161,6 +163,7 @@ class RealSourcesTest {
                 "--pidfile=" + home.resolve("pid"),
                 "--control=" + home.resolve("control"))) {
             awaitSaved("domain = 'syslog.example' AND path = '/é\"]'", 999, 500_000);
+            awaitSaved("domain = 'syslog.example' AND path = '/unchanged'", 1);
         }
         assertThat(cluster.clients().node(node.name()).read("/v1/rejected").toString())
                 .contains("bytes: expected 0 to 2^40, found -1");
