@@ -15,9 +15,8 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
 | simulator | Seeds 9200120, 9200143 and 9200167 fail on f300d8ed, and are untraced |
-| nodes | `DataFolder.lock` exits with 2 on a passing I/O error, a quota or a lack of inodes |
-| Kafka | If retention removes a `#Fields` record that only reorders columns, later records may be misread. The package lacks `jdk.naming.dns`, so it may not find a KDC through DNS |
-| documents | The syslog-ng destination has `int64($bytes)`, so syslog-ng drops requests whose bytes are `-` or empty. `fleet.md` lacks the wait of answers by region after both hubs reboot |
+| Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
+| documents | `fleet.md` lacks the wait of answers by region after both hubs reboot |
 | tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. No test asserts `hasLostTotals` any more, nor that a refusal reaches a hub in `NoRoomAnywhereTest` |
 | console | The console cannot filter by a value with a NUL |
 
@@ -38,9 +37,5 @@ and two narrower excuses of the simulator's judges, with which seeds 9101432, 91
 
 | fault | where |
 | --- | --- |
-| a link's earlier targets | `MissedSymlinkTargetFinder`: `addTo` looks for a link only in the last name, `livedBetween` allows no overlap, and `sharesEnds` drops the files between |
-| rare spellings | `LinePattern.isAscii` sees no escapes |
-| exit status 2 | `PostgresPort` lacks `UNAVAILABLE`; `NodeCredentials.check` |
-| the end of a certificate | `NodeCredentials.expiry` |
 | a refused site's answers | probably `SqlApi`, which passes on only an accepted loss. The backup lacked its checkpoint and Raft's files, and the hubs went back to the same moment |
 | a truncated file | probably `Recovery.override`, which restarts the empty nodes' Raft just as the repairer spends its one accepted turn |
