@@ -14,4 +14,7 @@ that is disabled, or that something else covers. [An earlier fix](click-meets-mo
 That slow run showed a second test that fails by chance. `renewedCertificatesAndARollingRestartLoseNothing` compared all saved records with a count of the last ten minutes,
 and the cluster had run for twelve. It now counts from before the load began.
 
+An independent reading of the tests found more of this kind, none of which was seen to fail: real clicks on buttons that a reply of the hub moves, assertions on a node's health that gave it
+one second to reply, a batch whose 503 was ignored, and sends to a new Kafka topic with several requests in flight. Each now waits or presses, and asserts the same.
+
 **Tried and dropped:** one scripted click for everything. It cannot choose from a list or answer a dialog, and real clicks on the other buttons are worth keeping.

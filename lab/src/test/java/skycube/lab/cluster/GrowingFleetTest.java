@@ -118,7 +118,19 @@ class GrowingFleetTest {
             cluster.startOn(_ -> true, _ -> new Link(20, Duration.ofMillis(100)));
             NodeHttpClient node = cluster.clients().ingestAt("s1").getFirst();
             Wait.until("the new node", PATIENCE, () -> node.role().isPresent());
-            var _ = post(node, "/v1/records", "x-ndjson", RECORD.formatted(since + 60_000));
+            HttpRequest.Builder batch = node.request("/v1/records")
+                    .headers(
+                            "Content-Type",
+                            "application/x-ndjson",
+                            "Skycube-Producer",
+                            "first",
+                            "Skycube-Sequence",
+                            "1")
+                    .POST(HttpRequest.BodyPublishers.ofString(RECORD.formatted(since + 60_000)));
+            Wait.until(
+                    "the first batch to be saved",
+                    PATIENCE,
+                    () -> node.send(batch).isOk());
 
             assertThat(cluster.clients().node("s1-1").open("/v1/records?from=0&to=" + (since + 600_000)))
                     .asString(UTF_8)

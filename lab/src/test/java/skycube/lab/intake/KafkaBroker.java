@@ -106,9 +106,18 @@ final class KafkaBroker implements AutoCloseable {
                         .join());
     }
 
+    /** With several requests in flight, a new topic can refuse the first batch, take the second, and never take the first again. */
     KafkaProducer<String, String> producer() {
         return new KafkaProducer<>(
-                Map.of("bootstrap.servers", address, "compression.type", "snappy", "batch.size", 128 << 10),
+                Map.of(
+                        "bootstrap.servers",
+                        address,
+                        "compression.type",
+                        "snappy",
+                        "batch.size",
+                        128 << 10,
+                        "max.in.flight.requests.per.connection",
+                        1),
                 new StringSerializer(),
                 new StringSerializer());
     }

@@ -194,7 +194,7 @@ abstract class AlertChecks {
                 .doesNotContain("onerror");
         browser.await("#alerts td", "the_domain=" + Stage.MARKUP);
         browser.await("#alerts-trouble", "does not take");
-        browser.press("#alerts button");
+        browser.press("#alerts tr:has([title*='the_domain=']) button");
         browser.await("#rest", "1 row with");
         browser.picture("alert");
         traceToLogLines(browser);
@@ -223,7 +223,7 @@ abstract class AlertChecks {
         browser.await("#lines-sql", "status >= 500");
         browser.driver().navigate().back();
         browser.await("#lines-failing[aria-current=false]", "");
-        browser.click("#keep");
+        browser.press("#keep");
         browser.await("#sql-marks", "\"site\" = 's1'");
     }
 

@@ -63,7 +63,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                 () -> texts(selector).stream().anyMatch(each -> each.contains(text)));
     }
 
-    /** Only for an element that new answers do not replace. It may still move between finding and clicking it. */
+    /** Only for an element that no reply of the hub replaces or moves. */
     void click(String selector) throws IOException, InterruptedException {
         Wait.until(selector + " to take a click", Stage.PATIENCE, () -> {
             try {

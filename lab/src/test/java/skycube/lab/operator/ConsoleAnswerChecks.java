@@ -75,9 +75,9 @@ abstract class ConsoleAnswerChecks {
             assertThat(browser.texts("#sql-marks")).containsExactly(sql + "\n");
             assertThat(browser.texts("#verdict .quiet").getFirst()).contains("can be tried once");
             browser.click("#all-records");
-            browser.click("#keep");
+            browser.press("#keep");
             browser.await("#sql-marks", "GROUP BY 1");
-            browser.click("#bring-back");
+            browser.press("#bring-back");
             assertThat(browser.texts("#sql-marks")).containsExactly(sql + "\n");
         }
     }
@@ -136,7 +136,7 @@ abstract class ConsoleAnswerChecks {
                 .executeScript(
                         "document.querySelectorAll('#alerts-card, #sites-card').forEach(card => card.style.display = 'none')");
         browser.type("sql", sql);
-        browser.click("#look-back");
+        browser.press("#look-back");
         return browser;
     }
 }

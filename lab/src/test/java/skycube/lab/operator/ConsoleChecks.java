@@ -57,11 +57,11 @@ abstract class ConsoleChecks {
 
             browser.type("sql", "SELECT site, max(bytes) AS largest FROM requests GROUP BY site");
             browser.type("name", "a/b");
-            browser.click("#add");
+            browser.press("#add");
             browser.await("#verdict .error", "A name is");
             browser.type("name", "largest");
             browser.type("window", "5s");
-            browser.click("#add");
+            browser.press("#add");
             browser.await("#answer-name", "largest");
             browser.await("#rows tr", "s11,000");
             assertThat(browser.texts("#verdict .error")).isEmpty();
@@ -164,7 +164,7 @@ abstract class ConsoleChecks {
             browser.type(
                     "sql",
                     "SELECT site, count(*) AS n, count(*) > 0 AS busy, [site] AS names FROM requests GROUP BY site");
-            browser.click("#look-back");
+            browser.press("#look-back");
             browser.await("#rest", "2 rows, all sorted by n, descending");
 
             browser.pressEnterOn("th[data-column=site]");

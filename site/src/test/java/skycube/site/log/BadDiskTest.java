@@ -46,7 +46,7 @@ class BadDiskTest {
             NodeProcess a = site.leader();
             NodeProcess b = loseAllButOneCopy(site, a, true);
             site.awaitHealth(b, "waiting to hear from n" + a.number + " (");
-            assertThat(b.health()).contains(Recovery.OVERRIDE);
+            assertThat(b.ask("health")).contains(Recovery.OVERRIDE);
 
             Files.createFile(b.folder.resolve(Recovery.OVERRIDE));
             site.save(1);

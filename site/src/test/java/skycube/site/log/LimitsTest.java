@@ -201,7 +201,7 @@ class LimitsTest {
 
             for (NodeProcess node : site.nodes) {
                 site.awaitHealth(node, "its schema has other fields");
-                assertThat(node.health()).doesNotContain(Recovery.OVERRIDE);
+                assertThat(node.ask("health")).doesNotContain(Recovery.OVERRIDE);
             }
         }
     }

@@ -34,7 +34,7 @@ class PowerCutTest {
                     node.folder.resolve(Recovery.OVERRIDE).toString(),
                     "only if a second disk of this site was lost, damaged or rolled back"
                 };
-                assertThat(node.health()).contains(advice);
+                assertThat(node.ask("health")).contains(advice);
                 site.await("a reminder in the log", () -> !reminders(node).isEmpty());
                 assertThat(reminders(node).getLast()).contains("WARN").contains(advice);
             }

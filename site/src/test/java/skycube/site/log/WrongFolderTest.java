@@ -281,7 +281,7 @@ class WrongFolderTest {
                 second.start();
                 site.awaitHealth(second, "another process");
                 site.assertStandstill(List.of(second));
-                assertThat(second.health()).contains("another process");
+                assertThat(second.ask("health")).contains("another process");
 
                 first.signal("STOP");
                 site.await("the second to join", () -> second.health().matches(".*(leader|disk lacks).*"));
