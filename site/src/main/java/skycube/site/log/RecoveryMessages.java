@@ -38,7 +38,9 @@ final class RecoveryMessages {
     }
 
     String waitForRecords(int suspectSegments) {
-        return "checking " + suspectSegments + " segments of records, and copying them from the other nodes if need be";
+        return ("checking %s segments of records, and copying them from the other nodes if need be. If that number stays, no"
+                        + " node in reach has a sound copy: bring back one that has, or create %s, which gives up their damaged records")
+                .formatted(suspectSegments, overrideFile);
     }
 
     /** Gives the safe remedy first. Why nothing can spare the operator this choice is in {@code journal/witness.md}. */

@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,9 @@ public final class SegmentRepairer {
     private final Supplier<List<Source>> sources;
     private final LongSupplier keptFromAtPeers;
     private final AtomicBoolean isLossAccepted = new AtomicBoolean();
+    /** The suspects whose loss the operator has accepted, until each is copied or given up. */
+    private final Set<Long> accepted = new HashSet<>();
+
     private final Deque<Long> toScrub = new ArrayDeque<>();
     private long nextScrubNanos = System.nanoTime();
     private long nextRetryNanos = System.nanoTime();
@@ -77,8 +81,8 @@ public final class SegmentRepairer {
     }
 
     /**
-     * Lets the next turn give up the suspects of which no peer has a sound copy. It gives up none if a peer fails to
-     * answer. Any thread may call this.
+     * Lets those of the present suspects be given up of which no peer has a sound copy. That waits for a turn in which no
+     * peer fails to answer. Any thread may call this.
      */
     public void acceptLoss() {
         isLossAccepted.set(true);
@@ -88,6 +92,10 @@ public final class SegmentRepairer {
     public void turn() throws IOException, InterruptedException {
         boolean isAccepted = isLossAccepted.getAndSet(false);
         SegmentFolder.Suspects suspects = folder.awaitSuspects(SCRUB_PAUSE);
+        if (isAccepted) {
+            accepted.addAll(suspects.names());
+        }
+        accepted.retainAll(Set.copyOf(suspects.names()));
         if (suspects.names().isEmpty()) {
             retryGivenUp();
             scrubOne();
@@ -116,15 +124,14 @@ public final class SegmentRepairer {
 
     /** @param isAccepted whether the operator has just accepted the loss of them all */
     private void giveUp(Map<Long, Result> left, boolean isAccepted) throws IOException {
-        Set<Long> accepted = left.keySet().stream()
-                .filter(name -> isAccepted || folder.isLossAccepted(name))
+        Set<Long> lost = left.keySet().stream()
+                .filter(name -> accepted.contains(name) || folder.isLossAccepted(name))
                 .collect(Collectors.toSet());
-        if (!accepted.isEmpty() && !left.containsValue(Result.UNDECIDED)) {
-            LOG.warn("On the operator's word, going on without {} damaged segments", accepted.size());
-            folder.giveUp(accepted);
+        if (!lost.isEmpty() && !left.containsValue(Result.UNDECIDED)) {
+            LOG.warn("On the operator's word, going on without {} damaged segments", lost.size());
+            folder.giveUp(lost);
         } else if (isAccepted && !left.isEmpty()) {
-            LOG.warn(
-                    "Giving up no segment, since a node that may have them has not answered. If this lasts, accept the loss again");
+            LOG.warn("Giving up no segment yet, since a node that may have them has not answered");
         }
     }
 

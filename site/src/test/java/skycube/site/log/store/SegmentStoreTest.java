@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +200,27 @@ class SegmentStoreTest extends SegmentFixture {
         segmentRepairer.turn();
 
         assertThat(node.segments.suspectCount()).isOne();
+    }
+
+    @Test
+    void anAcceptedLossHoldsUntilThatPeerHasAnswered() throws Exception {
+        extendHistory(new SplittableRandom(14), 10);
+        Node node = adopting(new Node("a").catchUp().checkpoint());
+        var isRestarting = new AtomicBoolean(true);
+        SegmentRepairer.Source peer = (_, _) -> {
+            if (isRestarting.get()) {
+                throw new IOException("the other node closed the connection");
+            }
+            return new byte[0];
+        };
+        var segmentRepairer = new SegmentRepairer(node.store, node.segments, () -> List.of(peer), () -> 0);
+        segmentRepairer.acceptLoss();
+        segmentRepairer.turn();
+
+        isRestarting.set(false);
+        segmentRepairer.turn();
+
+        assertThat(node.segments.suspectCount()).isZero();
     }
 
     @Test
