@@ -131,7 +131,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
 
     private static String hold(JsonNode site) {
         return ("the site %s has rebooted or moved, and may have been put back to old disks. So its windows after %s stay open until both hubs have"
-                        + " checked its log. Bring the other hub back, or remove it if it is lost")
+                        + " checked its log, and it may refuse records from before its start with 503. Bring the other hub back, or remove it if it is lost")
                 .formatted(
                         site.get("site").asText(),
                         Instant.ofEpochMilli(site.get("finals_held_after").asLong()));

@@ -30,11 +30,12 @@ record ReportWarmUpPlan(List<ViewDemand> demands, int records) {
     /** Views of one kind run much the same code. */
     private record Kind(List<Column> keys, boolean hasPercentiles, boolean isFiltered, boolean isWhole) {}
 
-    /** Views without a filter come first, since made-up records pass few filters. */
+    /** Views without a filter come first, since made-up records pass few filters. Those with expressions are left out: they would need a child process. */
     static ReportWarmUpPlan of(List<ViewDemand> all, long memoryBytes) {
         var byKind = new LinkedHashMap<Kind, ViewDemand>();
         all.stream()
                 .filter(demand -> !demand.view().listsRecords())
+                .filter(demand -> demand.view().scalars().findAny().isEmpty())
                 .forEach(demand -> byKind.putIfAbsent(kindOf(demand), demand));
         List<ViewDemand> chosen = byKind.values().stream()
                 .sorted(Comparator.comparing(demand -> kindOf(demand).isFiltered))

@@ -14,10 +14,13 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
 import skycube.cube.PositionedBatch;
+import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
+import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.Aggregator;
@@ -70,6 +73,18 @@ class RehearsalTest {
                 Aggregator.ALL_TIME);
         assertThat(aggregator.slices()).hasSize(1);
         assertThat(aggregator.memoryBytes()).isLessThan(memoryBytes / 3);
+    }
+
+    @Test
+    void itLeavesOutViewsWithExpressionsSinceItsCubeCannotWorkThemOut() {
+        View plain = BY_DOMAIN.view();
+        var scalar = new ScalarExpression("upper(domain)", plain.keys());
+        var view = new View(plain.filter(), List.of(new Column.Computed(scalar)), plain.measures(), List.of());
+        var computed = new ViewDemand(view, ReportWarmUpPlan.WINDOWS, 5_000, true, 0, true);
+
+        assertThat(ReportWarmUpPlan.of(List.of(computed, BY_DOMAIN), 32 << 20).demands())
+                .map(ViewDemand::view)
+                .containsExactly(plain);
     }
 
     @Test
