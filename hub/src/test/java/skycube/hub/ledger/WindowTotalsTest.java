@@ -241,6 +241,19 @@ final class WindowTotalsTest {
         assertThat(fra.isExact(row(restarted.find(ID), "a"))).isTrue();
     }
 
+    @Test
+    void totalsThatCannotGainThemCountAsLostAlsoAfterARestart() {
+        storeAsReleased(new ViewShape(SHAPE.keys(), List.of(Fold.COUNT, Fold.SUM), 0));
+        var cache = new WindowCache(disk, WorkerPool.NONE, 1 << 30, new Now(0, 0));
+
+        cache.addNullCounts(_ -> Optional.empty());
+
+        assertThat(cache.hasLostTotals(ID)).isTrue();
+        var restarted = new WindowCache(disk, WorkerPool.NONE, 1 << 30, new Now(0, 0));
+        assertThat(restarted.hasLostTotals(ID)).isTrue();
+        assertThat(restarted.find(ID)).isNull();
+    }
+
     private void storeAsReleased(ViewShape shape) {
         PartialTotals block = PartialTotals.empty(shape);
         int row = block.groups().row(new GroupKeyBuilder().text("a"));

@@ -82,6 +82,11 @@ class NoRoomAnywhereTest {
             assertThat(checkAnswers(second)).hasSize(2 * QUESTIONS.size()).allMatch(Answer::isFinal);
         }
         assertThat(refusals).hasSizeGreaterThan(15);
+        for (String module : List.of("skycube.site.", "skycube.hub.")) {
+            assertThat(refusals)
+                    .as("refusals in " + module)
+                    .anyMatch(callers -> callers.stream().anyMatch(caller -> caller.startsWith(module)));
+        }
     }
 
     @Test
