@@ -4,12 +4,8 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 
 | part | lead |
 | --- | --- |
-| sites | Nothing is sealed while the disks are full, so the records of the last unsealed minute may never expire. It matters only if they fill the disks |
-| sites | Nodes log "this cube has nothing to work out" for queries with expressions, probably from `ReportWarmUp` |
-| hubs | The status has no warning while a site puts off its backlog for an absent hub |
 | sites | On saturated cores, a flood's sealed windows went 32 to 54 s without a revision, and one lacked its final after 115 s. [Deferred merging](merging-holds-up-reports.md) may have brought that |
 | sites | A new node with 256 MB was once not healthy within 120 s. A shipper with `--once` once did not end after a short pause of its site |
-| sites | After a restore from a backup that was older than the last reboot, the nodes served, although the runbook says that they do not |
 | hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four windows were answered again after a 410 |
 | SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
@@ -17,7 +13,8 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | simulator | Seeds 9200120, 9200143 and 9200167 fail on f300d8ed, and are untraced |
 | Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
 | documents | `fleet.md` lacks the wait of answers by region after both hubs reboot |
-| tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. No test asserts `hasLostTotals` any more, nor that a refusal reaches a hub in `NoRoomAnywhereTest` |
+| tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. |
+| hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,
@@ -32,10 +29,3 @@ and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link
 
 **Written, but not taken in,** for lack of a run on real processes and a second reader: `accept-loss` waits for a sound quorum, which left clusters of one or two sites open;
 and two narrower excuses of the simulator's judges, with which seeds 9101432, 9103748, 9104110 and 9104908 passed.
-
-**Causes of the newest known issues,** as independent tests read them in the code:
-
-| fault | where |
-| --- | --- |
-| a refused site's answers | probably `SqlApi`, which passes on only an accepted loss. The backup lacked its checkpoint and Raft's files, and the hubs went back to the same moment |
-| a truncated file | probably `Recovery.override`, which restarts the empty nodes' Raft just as the repairer spends its one accepted turn |

@@ -169,6 +169,13 @@ public sealed interface FrameMessage extends Message {
     record LogWentBack(long sealedBefore) implements FrameMessage {}
 
     /**
+     * From format 9 on, a hub sends this before {@link LogWentBack} if it refuses the chain for that loss.
+     *
+     * @param from the log may lack records that were booked from this time on
+     */
+    record LogLacksRecords(long from) implements FrameMessage {}
+
+    /**
      * What a hub has found out from the witnesses of a site's log, while the other hub has yet to check a start of it.
      *
      * @param epoch the id of that start

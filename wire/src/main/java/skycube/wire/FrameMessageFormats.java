@@ -11,6 +11,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.EncodedFrame;
+import skycube.wire.FrameMessage.LogLacksRecords;
 import skycube.wire.FrameMessage.LogWentBack;
 import skycube.wire.FrameMessage.Lost;
 import skycube.wire.FrameMessage.Origin;
@@ -37,7 +38,12 @@ final class FrameMessageFormats {
                     (m, out) -> m.chain().write(out),
                     in -> new FrameMessage.RenewalOffer(FrameChainId.read(in))),
             format(95, LogWentBack.class, (m, out) -> out.signed(m.sealedBefore()), in -> new LogWentBack(in.signed())),
-            format(96, StartWitnessed.class, StartWitnessed::write, StartWitnessed::read));
+            format(96, StartWitnessed.class, StartWitnessed::write, StartWitnessed::read),
+            format(
+                    97,
+                    LogLacksRecords.class,
+                    (m, out) -> out.signed(m.from()),
+                    in -> new LogLacksRecords(in.signed())));
 
     private FrameMessageFormats() {}
 

@@ -173,13 +173,15 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    /** A file must never lack a record that the site books later, so it ends where the site has sealed. */
+    /** A file must never lack a record that the site books later, so it ends where the site has sealed. None is written of time that the right folders may bring back. */
     private long sealedRecords(FailoverClient site, Span span, Consumer<JsonNode> sink) {
         if (!isAllSealed) {
             return span.start();
         }
         FailoverClient.Reply reply = askForRecords(site, span.start(), span.end());
-        long end = Math.clamp(sealedBefore(reply), span.start(), span.end());
+        boolean mayGetRecordsBack = "refused".equals(dataLoss(reply));
+        isAllSealed &= !mayGetRecordsBack;
+        long end = mayGetRecordsBack ? span.start() : Math.clamp(sealedBefore(reply), span.start(), span.end());
         readRecords(reply, record -> {
             if (record.get("booked").asLong() < end) {
                 sink.accept(record);
@@ -195,7 +197,21 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             terminal.remark("The site has sealed only up to %s, so it may yet book more records in the span."
                     .formatted(Instant.ofEpochMilli(sealedBefore(reply))));
         }
+        if (dataLoss(reply) instanceof String loss) {
+            terminal.remark(
+                    switch (loss) {
+                        case "refused" ->
+                            "The hubs refuse the site, since it lacks saved records. The span may lack some.";
+                        case "possible" ->
+                            "The hubs have yet to check the site's disks, so the span may lack saved records.";
+                        default -> "The site has lost saved records, and the span may lack some.";
+                    });
+        }
         return reply;
+    }
+
+    private static @Nullable String dataLoss(FailoverClient.Reply reply) {
+        return reply.headers().apply("Skycube-Data-Loss");
     }
 
     private static long sealedBefore(FailoverClient.Reply reply) {

@@ -25,6 +25,7 @@ import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.SharedCapacity;
 import skycube.outer.ReaderScope;
 import skycube.site.CommittedRecords;
+import skycube.site.log.state.PossibleLosses;
 import skycube.sql.Plan;
 import skycube.sql.RowLevelAccessFilter;
 import skycube.wire.FleetSite;
@@ -39,13 +40,20 @@ final class ExportApi {
     private final Supplier<FleetSite> member;
     private final Supplier<Schema> schema;
     private final CommittedRecords saved;
+    private final Supplier<PossibleLosses> possibleLosses;
     private final ReadBarrier barrier;
     private final SharedCapacity places = new SharedCapacity(MAX_EXPORTS);
 
-    ExportApi(Supplier<FleetSite> member, Supplier<Schema> schema, CommittedRecords saved, ReadBarrier barrier) {
+    ExportApi(
+            Supplier<FleetSite> member,
+            Supplier<Schema> schema,
+            CommittedRecords saved,
+            Supplier<PossibleLosses> possibleLosses,
+            ReadBarrier barrier) {
         this.member = member;
         this.schema = schema;
         this.saved = saved;
+        this.possibleLosses = possibleLosses;
         this.barrier = barrier;
     }
 
@@ -83,10 +91,18 @@ final class ExportApi {
         requireKept(from);
         call.replyHeader("Skycube-Through", Long.toString(mark.position()))
                 .replyHeader("Skycube-Sealed-Before", Long.toString(mark.sealedBefore()));
+        var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
+        PossibleLosses losses = possibleLosses.get();
+        if (losses.isRefusedIn(slices)) {
+            call.replyHeader("Skycube-Data-Loss", "refused");
+        } else if (losses.isKnownIn(slices, member.get())) {
+            call.replyHeader("Skycube-Data-Loss", "known");
+        } else if (losses.isUnsettledIn(slices)) {
+            call.replyHeader("Skycube-Data-Loss", "possible");
+        }
         JsonGenerator json =
                 Json.MAPPER.createGenerator(new BufferedOutputStream(call.stream("application/x-ndjson"), WRITE_BYTES));
         json.setRootValueSeparator(null);
-        var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
         List<Column.Field> fields = schema.get().fields();
         saved.scan(slices, mark.position(), batch -> {
             if (!call.isConnected()) { // No write would tell while no record meets the token's condition.

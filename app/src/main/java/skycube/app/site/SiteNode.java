@@ -54,6 +54,7 @@ import skycube.site.log.ReplicatedLog;
 import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.state.HubCheckResults;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -169,8 +170,8 @@ final class SiteNode {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
             HubCheckResults checks = uplink.checksOfLog(log.hubCheckResults());
-            log.note(new HubCheckResults(
-                    regionsKnownThrough, uplink.schemaConflict(), checks.checkedEpoch(), checks.copyCheck()));
+            log.note(checks.with(
+                    new HubCheckResults(regionsKnownThrough, uplink.schemaConflict(), 0, RestoredLogVerdict.NONE)));
             log.onStartFollowed(uplink.followedStart());
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
@@ -198,9 +199,17 @@ final class SiteNode {
                 log::expect,
                 new LaggingSenderSealHold(log::expect));
         var barrier = new ReadBarrier(log, appliedPosition);
-        var export = new ExportApi(this::member, schema, log.records(), barrier);
+        var export = new ExportApi(this::member, schema, log.records(), log::possibleLosses, barrier);
         var sql = new SqlApi(
-                schema, this::member, log::hubCheckResults, log::catalog, cube, barrier, pages, expressionOwners);
+                schema,
+                this::member,
+                log::hubCheckResults,
+                log::possibleLosses,
+                log::catalog,
+                cube,
+                barrier,
+                pages,
+                expressionOwners);
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())

@@ -35,6 +35,7 @@ import skycube.outer.PartAnswerSource;
 import skycube.outer.ReaderScope;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.HubCheckResults;
+import skycube.site.log.state.PossibleLosses;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
@@ -57,6 +58,7 @@ final class SqlApi {
     private final Function<ReaderScope, OneTimeSqlRunner> sql;
     private final Supplier<FleetSite> member;
     private final Supplier<HubCheckResults> hubChecks;
+    private final Supplier<PossibleLosses> possibleLosses;
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
@@ -67,6 +69,7 @@ final class SqlApi {
             Supplier<Schema> schema,
             Supplier<FleetSite> member,
             Supplier<HubCheckResults> hubChecks,
+            Supplier<PossibleLosses> possibleLosses,
             Supplier<Catalog> catalog,
             SiteCube cube,
             ReadBarrier barrier,
@@ -83,6 +86,7 @@ final class SqlApi {
                 scope);
         this.member = member;
         this.hubChecks = hubChecks;
+        this.possibleLosses = possibleLosses;
         this.cube = cube;
         this.barrier = barrier;
         this.pages = pages;
@@ -179,16 +183,17 @@ final class SqlApi {
             groups.narrow(await(look.split(ranges), deadline));
             result = groups.evaluate();
         }
+        PossibleLosses losses = possibleLosses.get();
         var coverage = new Answer.Coverage(
                 site.name(),
                 look.through(),
                 look.isComplete(),
                 look.late(),
                 Set.of(),
-                site.hasLossIn(span),
+                losses.isKnownIn(span, site),
                 look.silentProducers(),
                 hubChecks.get().keptFrom().only(plan.view().fieldNames()));
-        return answer(plan, span, List.of(coverage), result, isSettled);
+        return answer(plan, span, List.of(coverage), result, isSettled && !losses.isUnsettledIn(span));
     }
 
     private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows, boolean isSettled) {

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import skycube.app.CommandFailure;
 
 /** A fake site has no record in its first minute, and one in the middle of each of the next two. */
 class RecordArchiveTest {
@@ -24,6 +25,7 @@ class RecordArchiveTest {
     private Path folder = Path.of("");
 
     private final StringWriter remarks = new StringWriter();
+    private long lostFrom = Long.MAX_VALUE;
 
     @Test
     void aQuietMinuteIsNotAskedForAgainOnceItHasExpired() throws IOException {
@@ -40,6 +42,17 @@ class RecordArchiveTest {
 
         assertThat(parquetFiles()).containsExactlyInAnyOrder("s.65000-120000.parquet", "s.120000-180000.parquet");
         assertThat(remarks.toString()).contains("before 1970-01-01T00:01:05Z");
+    }
+
+    @Test
+    void timeForWhichTheHubsRefuseTheSiteIsArchivedOnlyOnceThatIsSettled() throws IOException {
+        lostFrom = 130_000;
+        assertThat(export(3, 0)).isEqualTo(CommandFailure.NOT_FINAL);
+        assertThat(parquetFiles()).doesNotContain("s.120000-180000.parquet");
+
+        lostFrom = Long.MAX_VALUE;
+        assertThat(export(3, 0)).isZero();
+        assertThat(parquetFiles()).contains("s.120000-180000.parquet");
     }
 
     private String[] parquetFiles() {
@@ -66,7 +79,7 @@ class RecordArchiveTest {
         }
     }
 
-    private static void serve(HttpExchange call, long keptFrom) throws IOException {
+    private void serve(HttpExchange call, long keptFrom) throws IOException {
         String[] words = call.getRequestURI().getQuery().split("[=&]", -1);
         long from = Long.parseLong(words[1]);
         long to = Long.parseLong(words[3]);
@@ -77,6 +90,9 @@ class RecordArchiveTest {
                         .mapToObj(time -> "{\"booked\": " + time + "}\n")
                         .collect(Collectors.joining());
         call.getResponseHeaders().add("Skycube-Site", "s");
+        if (to > lostFrom) {
+            call.getResponseHeaders().add("Skycube-Data-Loss", "refused");
+        }
         call.sendResponseHeaders(from < keptFrom ? 410 : 200, 0);
         call.getResponseBody().write(body.getBytes(UTF_8));
         call.close();

@@ -78,9 +78,20 @@ class SiteAnswersTest {
                 PATIENCE,
                 () -> east.read("/v1/status").at("/sites/0/refused").isTextual());
         Wait.until(
+                "the mark of the refused loss",
+                PATIENCE,
+                () -> ask(COUNT, slice).at("/sites/s0/data_loss").asBoolean());
+        assertThat(ask(COUNT, slice).path("final").asBoolean()).isFalse();
+        Wait.until("the mark on an export", PATIENCE, () -> "refused".equals(lossInExportOf(slice)));
+        Wait.until(
                 "the acceptance",
                 PATIENCE,
                 () -> post(east, "/v1/sites/s0/accept-loss", Map.of()).isOk());
+        Wait.until(
+                "a final at the site",
+                PATIENCE,
+                () -> ask(COUNT, slice).path("final").asBoolean());
+        assertThat(ask(COUNT, slice).at("/sites/s0/data_loss").asBoolean()).isTrue();
         long later = Span.sliceOf(System.currentTimeMillis());
         Wait.until(
                 "the mark of the loss",
@@ -120,6 +131,15 @@ class SiteAnswersTest {
     private static JsonNode ask(NodeHttpClient node, String sql, long slice) throws IOException, InterruptedException {
         return post(node, "/v1/sql", Map.of("sql", sql, "from", slice, "to", slice + Span.SLICE_MILLIS))
                 .body();
+    }
+
+    private String lossInExportOf(long slice) throws IOException {
+        var export = cluster.clients().node("s0-1").connect("/v1/records?from=" + slice + "&to=" + (slice + 1));
+        try {
+            return String.valueOf(export.getHeaderField("Skycube-Data-Loss"));
+        } finally {
+            export.disconnect();
+        }
     }
 
     private Reply save(long time) throws IOException, InterruptedException {

@@ -20,7 +20,7 @@ enum FolderOrigin {
      */
     static Folders ofSite(List<FolderOrigin> nodes) {
         int copies = Collections.frequency(nodes, COPY);
-        if (nodes.size() - Collections.frequency(nodes, OWN) < 2 || nodes.getFirst() == EMPTY) {
+        if (nodes.size() - Collections.frequency(nodes, OWN) < 2 || (nodes.getFirst() == EMPTY && copies == 0)) {
             return Folders.OWN;
         }
         return copies > 0 && copies + Collections.frequency(nodes, EMPTY) >= 2 ? Folders.COPIED : Folders.MAYBE_OLD;

@@ -32,6 +32,7 @@ import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
+import skycube.site.log.state.PossibleLosses;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
@@ -187,6 +188,12 @@ public final class ReplicatedLog implements SiteLog {
     /** Read it before {@link #catalog}, which then has all that it speaks of. */
     public HubCheckResults hubCheckResults() {
         return parts.replica.summary().hubCheckResults();
+    }
+
+    /** As of what this node has applied. */
+    public PossibleLosses possibleLosses() {
+        Replica.Summary applied = parts.replica.summary();
+        return new PossibleLosses(applied.hubCheckResults(), applied.history(), applied.catalog());
     }
 
     /** Retained totals before this time have expired at another node. This one may not have applied that yet. */

@@ -5,8 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
 import skycube.site.log.state.HubCheckResults;
+import skycube.site.log.state.RefusedSpan;
 import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
 import skycube.wire.Fleet;
@@ -17,13 +20,16 @@ import skycube.wire.LogHistory.Epoch;
 /**
  * Finds out from the hubs whether the log lost any seals when it started on disks that may be old. A hub follows a chain only if the
  * log has all that it has counted, or if the loss was accepted. One that knows of a loss at a start which is still unchecked says how far it
- * had heard the lost history seal. While one hub is away, the other says what the log's witnesses hold.
+ * had heard the lost history seal. While one hub is away, the other says what the log's witnesses hold. It also notes for which time a hub
+ * has refused the log, whatever the start was.
  * The uplink's thread reports events, and any thread may read the findings.
  */
 final class RestoredLogCheck {
     private final Map<String, Long> lostSealsByHub = new HashMap<>();
     private LogHistory history = LogHistory.EMPTY;
     private StartWitnessed witnessed = StartWitnessed.NONE;
+    private OptionalLong unnotedRefusalFrom = OptionalLong.empty();
+    private boolean hasHeardAHub;
     private long newestDoubtfulEpoch;
     private long newestDoubtfulStartMillis;
     private volatile @Nullable HubCheckResults stored;
@@ -39,12 +45,18 @@ final class RestoredLogCheck {
         newestDoubtfulEpoch = newest.map(Epoch::id).orElse(0L);
         newestDoubtfulStartMillis = newest.map(Epoch::startMillis).orElse(0L);
         lostSealsByHub.clear();
+        unnotedRefusalFrom = OptionalLong.empty();
+        hasHeardAHub = false;
         witnessed = StartWitnessed.NONE;
         found = HubCheckResults.NONE;
     }
 
     void onLogWentBack(String hub, long lostSeal) {
         lostSealsByHub.merge(hub, lostSeal, Math::max);
+    }
+
+    void onLogLacksRecords(long from) {
+        unnotedRefusalFrom = OptionalLong.of(Math.min(from, unnotedRefusalFrom.orElse(from)));
     }
 
     void onStartWitnessed(StartWitnessed news) {
@@ -56,10 +68,16 @@ final class RestoredLogCheck {
      *
      * @param isCatalogCurrent whether the catalog has all of some hub's
      */
-    void onFollowedBy(List<String> followers, Catalog catalog, boolean isCatalogCurrent) {
-        if (newestDoubtfulStartMillis == 0
-                || !(stored instanceof HubCheckResults inLog)
-                || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
+    void onFollowedBy(List<String> followers, Catalog catalog, boolean isCatalogCurrent, Now now) {
+        if (!(stored instanceof HubCheckResults inLog) || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
+            return;
+        }
+        if (fleet.format() >= 9) {
+            noteRefusal(inLog, followers.containsAll(fleet.hubNames()), now);
+        }
+        hasHeardAHub |=
+                inLog.hasHeardAHub() || !followers.isEmpty() || found.refused().isPresent();
+        if (newestDoubtfulStartMillis == 0) {
             return;
         }
         List<Epoch> unchecked = inLog.uncheckedStarts(history, catalog);
@@ -77,6 +95,11 @@ final class RestoredLogCheck {
         }
     }
 
+    /** Whether a hub has followed or refused this log, in this term or an earlier one. A refusal is among the findings by then. */
+    boolean hasHeardAHub() {
+        return hasHeardAHub;
+    }
+
     /** See {@link Uplink#followedStart}. */
     long followedStart() {
         return followedStart;
@@ -90,6 +113,17 @@ final class RestoredLogCheck {
 
     long storedEpoch() {
         return stored instanceof HubCheckResults inLog ? inLog.checkedEpoch() : 0;
+    }
+
+    private void noteRefusal(HubCheckResults inLog, boolean doAllHubsFollow, Now now) {
+        Optional<RefusedSpan> open = found.refused().or(inLog::refused).filter(RefusedSpan::isOpen);
+        if (unnotedRefusalFrom.isPresent()) {
+            long earlier = open.map(RefusedSpan::from).orElse(Long.MAX_VALUE);
+            found = found.with(RefusedSpan.openFrom(Math.min(earlier, unnotedRefusalFrom.getAsLong())));
+            unnotedRefusalFrom = OptionalLong.empty();
+        } else if (open.isPresent() && doAllHubsFollow) {
+            found = found.with(new RefusedSpan(open.get().from(), now.wall()));
+        }
     }
 
     /** It is empty while a hub's word is awaited. */

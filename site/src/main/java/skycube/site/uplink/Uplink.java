@@ -204,10 +204,11 @@ public final class Uplink implements Endpoint {
         pollConnections(leading.getAsLong(), catalog, now);
         knowsAllQueries = hubConnections.stream().anyMatch(HubConnection::knowsAllQueries);
         shareCatalog(catalog, now);
+        restoredLog.onFollowedBy(chains.followers(), catalog, knowsAllQueries, now);
         for (HubConnection hubConnection : hubConnections) {
-            regionsKnownThrough = Math.max(regionsKnownThrough, hubConnection.confirmCatalog(sealedBefore, now));
+            long confirmed = hubConnection.confirmCatalog(sealedBefore, now);
+            regionsKnownThrough = Math.max(regionsKnownThrough, restoredLog.hasHeardAHub() ? confirmed : 0);
         }
-        restoredLog.onFollowedBy(chains.followers(), catalog, knowsAllQueries);
         chains.renew(leading.getAsLong(), now);
         sendOrAbandonChain(now);
     }
@@ -327,6 +328,7 @@ public final class Uplink implements Endpoint {
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
             case FleetMessage.ToVoter(var request) -> control.onRequest(request, hubConnection::sendVote, now);
             case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(hubConnection.hub(), lostSeal);
+            case FrameMessage.LogLacksRecords(long from) -> restoredLog.onLogLacksRecords(from);
             case FrameMessage.StartWitnessed witnessed -> restoredLog.onStartWitnessed(witnessed);
             case SessionMessage.Refused(String reason) -> hubConnection.onRefused(reason, now);
             case Relayed(String site, FleetMessage.ToVoter(var request)) ->

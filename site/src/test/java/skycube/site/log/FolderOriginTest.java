@@ -12,6 +12,7 @@ class FolderOriginTest {
     @CsvSource({
         "COPY, COPY, OWN, COPIED",
         "COPY, EMPTY, EMPTY, COPIED",
+        "EMPTY, COPY, EMPTY, COPIED",
         "UNPROVED, UNPROVED, UNPROVED, MAYBE_OLD",
         "UNPROVED, UNPROVED, COPY, MAYBE_OLD",
         "UNPROVED, EMPTY, EMPTY, MAYBE_OLD",

@@ -9,6 +9,7 @@ import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.PossibleLosses;
 import skycube.site.log.state.RaftTermEncoding;
 import skycube.wire.LogHistory.Folders;
 import skycube.wire.VoteReply;
@@ -51,6 +52,10 @@ public final class SimulatedLog {
 
     public boolean isPuttingOffRecords() {
         return state.isPuttingOffRecords();
+    }
+
+    public PossibleLosses possibleLosses() {
+        return new PossibleLosses(state.hubCheckResults(), state.history(), state.catalog());
     }
 
     public long position() {

@@ -18,19 +18,22 @@ import skycube.wire.LogHistory.Epoch;
  *
  * <pre>
  * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom] [epoch:8 finalsEndBy sealedBefore]
- * flags: 1, 2, 4, 8 and 16 say which follow
+ *     [refusedFrom refusedTo]
+ * flags: 1, 2, 4, 8, 16 and 32 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
+ * @param refused the newest loss for which a hub has refused the log. It is noted from format 9 on.
  */
 public record HubCheckResults(
         long regionsKnownThrough,
         Optional<String> schemaConflict,
         long checkedEpoch,
         RestoredLogVerdict copyCheck,
-        AddedFieldStartTimes keptFrom) {
+        AddedFieldStartTimes keptFrom,
+        Optional<RefusedSpan> refused) {
     public static final HubCheckResults NONE = new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
 
     /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
@@ -39,7 +42,12 @@ public record HubCheckResults(
             Optional<String> schemaConflict,
             long checkedEpoch,
             RestoredLogVerdict copyCheck) {
-        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, AddedFieldStartTimes.NONE);
+        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, AddedFieldStartTimes.NONE, Optional.empty());
+    }
+
+    /** Whether a hub has ever followed or refused this log. The uplink confirms no region before that. */
+    public boolean hasHeardAHub() {
+        return regionsKnownThrough > 0;
     }
 
     /**
@@ -91,7 +99,8 @@ public record HubCheckResults(
                 schemaConflict,
                 checkedEpoch,
                 copyCheck,
-                keptFrom.withFieldsOf(schema, fromMillis));
+                keptFrom.withFieldsOf(schema, fromMillis),
+                refused);
     }
 
     /** All that either of the two says. */
@@ -101,7 +110,13 @@ public record HubCheckResults(
                 later.schemaConflict.or(() -> schemaConflict),
                 later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
                 copyCheck.with(later.copyCheck),
-                keptFrom.with(later.keptFrom));
+                keptFrom.with(later.keptFrom),
+                later.refused.or(() -> refused));
+    }
+
+    public HubCheckResults with(RefusedSpan later) {
+        return new HubCheckResults(
+                regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, keptFrom, Optional.of(later));
     }
 
     public HubCheckResults with(RestoredLogVerdict later) {
@@ -117,7 +132,8 @@ public record HubCheckResults(
                         | (checkedEpoch == 0 ? 0 : 2)
                         | (hasCopyCheck ? 4 : 0)
                         | (keptFrom.isEmpty() ? 0 : 8)
-                        | (isWitnessed ? 16 : 0));
+                        | (isWitnessed ? 16 : 0)
+                        | (refused.isPresent() ? 32 : 0));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
@@ -131,17 +147,22 @@ public record HubCheckResults(
         if (isWitnessed) {
             witnessed.write(out);
         }
+        refused.ifPresent(span -> span.write(out));
     }
 
     static HubCheckResults read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(32);
+        int flags = in.below(64);
         var read = new HubCheckResults(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
                 (flags & 2) == 0 ? 0 : in.fixed(),
                 (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
-                (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in));
-        return (flags & 16) == 0 ? read : read.with(new RestoredLogVerdict(0, 0, StartWitnessed.read(in)));
+                (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in),
+                Optional.empty());
+        if ((flags & 16) != 0) {
+            read = read.with(new RestoredLogVerdict(0, 0, StartWitnessed.read(in)));
+        }
+        return (flags & 32) == 0 ? read : read.with(RefusedSpan.read(in));
     }
 }
