@@ -10,11 +10,14 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
 final class OtlpJson implements OtlpMessageReader {
@@ -23,6 +26,12 @@ final class OtlpJson implements OtlpMessageReader {
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             .build();
     private static final byte[] NOT_UTF_8 = {(byte) 0xff};
+
+    /** JavaScript writes large whole numbers with an exponent. */
+    private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][-+]?\\d++)?");
+
+    /** The time that {@link BigDecimal} takes grows with the square of a number's length. */
+    private static final int MAX_NUMBER_CHARS = 100;
 
     /** A longer text pays for its copies: the parser's characters, a string, and the bytes that are made of that. */
     private static final int FREE_CHARS = 64 << 10;
@@ -87,15 +96,25 @@ final class OtlpJson implements OtlpMessageReader {
         return UTF_8.newEncoder().canEncode(json.getText()) ? json.getText().getBytes(UTF_8) : NOT_UTF_8;
     }
 
-    /** A number that is no long is given as the nearest one, which no field allows, and so costs only its record. */
+    /** A number that is no long is given as the least or the greatest one, which no field allows, and so costs only its record. */
     @Override
     public long integer() throws IOException {
         payForLongText();
         try {
             return Long.parseLong(json.getText());
         } catch (NumberFormatException _) {
-            require(json.getText().matches("-?\\d+"), "an integer");
-            return json.getText().startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE;
+            require(NUMBER.matcher(json.getText()).matches(), "an integer");
+            return exactly(json.getText()).orElse(json.getText().startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE);
+        }
+    }
+
+    private static OptionalLong exactly(String number) {
+        try {
+            return number.length() > MAX_NUMBER_CHARS
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(new BigDecimal(number).longValueExact());
+        } catch (ArithmeticException | NumberFormatException _) {
+            return OptionalLong.empty();
         }
     }
 

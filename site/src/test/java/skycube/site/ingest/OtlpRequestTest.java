@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Receipt;
@@ -78,6 +79,22 @@ class OtlpRequestTest {
 
         assertThat(receipt.saved()).isEqualTo(2);
         assertThat(receipt.rejectedCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "quota, 1e+21, 2",
+        "quota, -1.7976931348623157e+308, 2",
+        "bytes, 1e+21, 1",
+        "bytes, 1.5, 1",
+        "bytes, 1.5e3, 2"
+    })
+    void anIntegerMayHaveAnExponent(String key, String number, int saved) throws IOException {
+        String member = "\"attributes\": [{\"key\": \"%s\", \"value\": {\"intValue\": %s}}]".formatted(key, number);
+
+        Receipt receipt = take(request("/", List.of(RECORD, RECORD.replace("}", ", " + member + "}"))));
+
+        assertThat(receipt.saved()).isEqualTo(saved);
     }
 
     @Test
