@@ -10,6 +10,17 @@
 But a review found two histories in which the other hub has a later final, and then loses its disk: the restored machines' clocks are slow, or the old machines still run.
 That window would be made anew with other rows. The time at which this hub first refused the site would cover only the first. A 410 is the lesser harm.
 
-What could still be tried is to have `accept-loss` wait for a quorum of sound voters, where the fleet has one. That does nothing for one or two sites.
+**Fix, for three sites or more.** A loss waits for a quorum of sound voters, where the fleet has one. The hub does not propose it while they are out of reach.
+If one falls silent during the vote, the ballot decides a version that changes nothing, so finals go on. No rule about claims has changed, so no second final can come of it.
 
-**Test.** `WindowsSparedByAWriteOffTest.anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore` is expected to fail.
+The wait always names absent sites. It ends when enough of them are back, or are written off. That write-off still gives up the windows.
+There is no wait if a known claim covers all that would be assumed, which is the usual case: finals were made after the hubs' last reboot.
+
+Leaving the restored site out of the ballot's quorum was considered, and not built. A voter that left in mid-vote would then have kept the version fenced.
+
+**Cost.** After a hub's reboot, a restored site stays refused for as long as those other sites are away.
+
+**What remains.** With one or two sites, or with most sites restored together, no sound quorum exists. Nothing then proves when the lost history ended.
+
+**Tests.** In `WindowsSparedByAWriteOffTest`, `aLossWaitsForTheSitesThatKnowWhichWindowsWereClaimed` and `alsoIfSuchASiteStillSeemsInReachWhenTheVoteBegins` failed without the fix.
+`anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore` has one site, and is expected to fail.

@@ -1,5 +1,6 @@
 package skycube.hub.fleet;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,35 @@ final class ClaimCarryOver {
     /** Whether the voters that have granted the fence know of every claim, so that the hubs need not stand in for any. */
     boolean areKnownTo(Map<String, FinalWindowClaims> byVoter) {
         return active.get().voting().isPresent() && trusted(byVoter).size() >= quorum() && quorum() > 0;
+    }
+
+    /**
+     * The voters for which a version that accepts a loss must wait. The restored site has forgotten its claims, so a vote that needs it for
+     * a quorum must assume {@linkplain #ofLostDisks the worst}. Empty if that costs no window, or if all other voters could not prevent it.
+     *
+     * @param heard the voters that take part
+     */
+    List<String> votersAwaitedForLoss(Fleet next, Collection<String> heard) {
+        Fleet fleet = active.get();
+        if (lossesIn(next).equals(lossesIn(fleet)) || !wouldAssumedClaimsCostWindows(next)) {
+            return List.of();
+        }
+        List<String> unheard = fleet.voters().stream()
+                .filter(voter -> !heard.contains(voter) && !hasGoneBack(voter))
+                .toList();
+        long lacking = quorum() - heard.stream().filter(this::isTrusted).count();
+        return lacking > 0 && lacking <= unheard.size() ? unheard : List.of();
+    }
+
+    /** Whether that version changes a window that had ended when a hub last lost its disk, and that no known claim covers. */
+    private boolean wouldAssumedClaimsCostWindows(Fleet next) {
+        Fleet fleet = active.get();
+        long assumedEnd = FinalsFrontier.everythingBy(
+                        links.membership().diskLosses().atEitherHub())
+                .end();
+        return assumedEnd > Math.max(next.firstDifferenceFrom(fleet), fleet.foundedAt())
+                && fleet.claims().with(sent.all()).byClaimant().values().stream()
+                        .noneMatch(known -> known.covers(fleet.voters(), assumedEnd));
     }
 
     /**
@@ -103,10 +133,15 @@ final class ClaimCarryOver {
 
     /** A site that has gone back to an earlier log has forgotten its votes too. */
     List<String> trusted(Map<String, FinalWindowClaims> byVoter) {
-        return byVoter.keySet().stream()
-                .filter(site -> links.sites().get(site).fork().isEmpty()
-                        && links.membership().finalsHeldAfter(site).isEmpty())
-                .toList();
+        return byVoter.keySet().stream().filter(this::isTrusted).toList();
+    }
+
+    private boolean isTrusted(String voter) {
+        return !hasGoneBack(voter) && links.membership().finalsHeldAfter(voter).isEmpty();
+    }
+
+    private boolean hasGoneBack(String voter) {
+        return links.sites().get(voter).fork().isPresent();
     }
 
     private int quorum() {

@@ -251,7 +251,19 @@ final class FleetChangeQueue {
                 && open.isEmpty()) {
             return Optional.empty();
         }
-        return sitesLackedBy(next, now).map(reason -> reason + ". Bring them back, or write them off");
+        return sitesLackedBy(next, now)
+                .or(() -> sitesLackedByLoss(next, now))
+                .map(reason -> reason + ". Bring them back, or write them off");
+    }
+
+    private Optional<String> sitesLackedByLoss(Fleet next, Now now) {
+        List<String> awaited = proposer.votersAwaitedForLoss(next, now);
+        return awaited.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "the restored site has forgotten its votes, and a hub has rebooted or lost its disk. Windows that"
+                                + " never had a final would be given up without the sites " + awaited
+                                + ", which are out of reach");
     }
 
     /**

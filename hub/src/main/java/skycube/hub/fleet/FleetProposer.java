@@ -28,6 +28,9 @@ final class FleetProposer {
 
     private static final long BACK_OFF_MILLIS = 2_000;
 
+    /** Finals wait during each vote, so a voter that is in reach but has not replied must not cause one after another. */
+    private static final long SILENT_VOTER_MILLIS = 5_000;
+
     /** An attempt is for the newest proposal in that state, and ends when either changes. */
     private record Purpose(long fleetDigest, State state, List<Fleet> versions) {}
 
@@ -43,6 +46,10 @@ final class FleetProposer {
     /** The highest ballot that a voter is known to have promised under the present version. */
     private Optional<Ballot> fence = Optional.empty();
 
+    /** The voters for lack of whose replies the latest ballot did not accept a loss. */
+    private List<String> silentVoters = List.of();
+
+    private long silentAt = Now.LONG_AGO;
     private boolean hasRetiringSiteFailed;
     private long purposeSince;
     private long ableSince;
@@ -79,6 +86,15 @@ final class FleetProposer {
     /** Whether enough voters are in reach for this hub to have that version decided. */
     boolean canDecide(Fleet next, Now now) {
         return isInReach(proposing(next), now);
+    }
+
+    /** The absent voters without which the loss that this version accepts would cost windows their finals. */
+    List<String> votersAwaitedForLoss(Fleet next, Now now) {
+        List<String> replying = active.get().voters().stream()
+                .filter(voter -> links.voters().isInReach(voter, now))
+                .filter(voter -> now.since(silentAt) >= SILENT_VOTER_MILLIS || !silentVoters.contains(voter))
+                .toList();
+        return claims.votersAwaitedForLoss(next, replying);
     }
 
     void onVote(String site, VoteReply.Vote vote, Now now) {
@@ -207,7 +223,9 @@ final class FleetProposer {
         if (open.state() == State.AGREED || (open.state() == State.CONSENTED && claims.areKnownTo(byVoter))) {
             Fleet next = open.newest()
                     .withVoting(open.newest().voters(), claims.collect(open.newest(), byVoter, open.consent(), now));
-            if (isInTime(next, now) && !hasRetiringSiteFailed) {
+            silentVoters = claims.votersAwaitedForLoss(next, byVoter.keySet());
+            silentAt = now.elapsed();
+            if (isInTime(next, now) && !hasRetiringSiteFailed && silentVoters.isEmpty()) {
                 return next;
             }
         }

@@ -118,10 +118,11 @@ final class ChainCheck {
     }
 
     private String remedy(CountedLogPrefix.Fork fork) {
-        if (fork.isDeclared()) {
-            return "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that";
-        }
         String command = "`skycube accept-loss " + site + "`";
+        if (fork.isDeclared()) {
+            return "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that. If they do not, "
+                    + command + " says what they wait for";
+        }
         return partedAt.isPresent()
                 ? "Run " + command
                 : "Stop all three of its nodes and then start them on their own folders, or if those are gone run "

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
@@ -91,6 +92,85 @@ class WindowsSparedByAWriteOffTest {
         assertThat(hubs.isFinal(EAST, "all", 35))
                 .as("one that west may have made from the lost history")
                 .isFalse();
+    }
+
+    @Test
+    void aLossWaitsForTheSitesThatKnowWhichWindowsWereClaimed() {
+        TwoHubs hubs = threeSitesWithOneRestored();
+        hubs.reboot(WEST);
+        hubs.runUntil(80);
+        hubs.separate("s2", "east", "west");
+        hubs.runUntil(100);
+
+        ChangeOutcome withoutS2 = acceptLoss(hubs);
+        hubs.join("s2", "east", "west");
+        hubs.run(15);
+
+        assertThatLossIsAcceptedAndSparesWindow(hubs);
+        assertThat(withoutS2)
+                .isInstanceOf(ChangeOutcome.Unsettled.class)
+                .asString()
+                .contains("[s2]", "write them off");
+    }
+
+    @Test
+    void alsoIfSuchASiteStillSeemsInReachWhenTheVoteBegins() {
+        TwoHubs hubs = threeSitesWithOneRestored();
+        hubs.reboot(WEST);
+        hubs.runUntil(90);
+        hubs.separate("s2", "east", "west");
+
+        acceptLoss(hubs);
+        hubs.join("s2", "east", "west");
+        hubs.run(15);
+
+        assertThatLossIsAcceptedAndSparesWindow(hubs);
+    }
+
+    @Test
+    void writingOffTheAwaitedSiteLetsTheLossBeAccepted() {
+        TwoHubs hubs = threeSitesWithOneRestored();
+        hubs.reboot(WEST);
+        hubs.runUntil(80);
+        hubs.stopSite(2);
+        hubs.runUntil(100);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(70), now));
+
+        assertThat(acceptLoss(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.runUntil(140);
+        assertThat(hubs.isFinal(EAST, "all", 110)).isTrue();
+    }
+
+    @Test
+    void aLossWaitsForNoSiteBeyondAQuorumIfNoHubHasRebooted() {
+        TwoHubs hubs = threeSitesWithOneRestored();
+        hubs.stopSite(2);
+        hubs.runUntil(90);
+
+        assertThat(acceptLoss(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    private static TwoHubs threeSitesWithOneRestored() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3);
+        hubs.put(EAST, "all", COUNT);
+        SimulatedLog backup = hubs.world().sites().getFirst().log().copy();
+        hubs.runUntil(40);
+        hubs.restartSiteOn(0, backup.onKnownCopies());
+        hubs.runUntil(70);
+        return hubs;
+    }
+
+    private static ChangeOutcome acceptLoss(TwoHubs hubs) {
+        return hubs.call(EAST, (hub, now) -> hub.acceptLoss("s0", now));
+    }
+
+    private static void assertThatLossIsAcceptedAndSparesWindow(TwoHubs hubs) {
+        assertThat(acceptLoss(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.run(40);
+        assertThat(hubs.isFinal(EAST, "all", 45))
+                .as("the window after the restore")
+                .isTrue();
     }
 
     @Test
