@@ -33,6 +33,9 @@ final class Subscription {
     /** The starts of those among them whose final answers it has been shown. */
     private final SortedSet<Long> shownFinals = new TreeSet<>();
 
+    /** The starts of the windows whose final answers it was not shown, because they were withheld then. */
+    private final SortedSet<Long> withheldFinals = new TreeSet<>();
+
     private @Nullable AnswerProvenance after;
 
     Subscription(
@@ -68,7 +71,11 @@ final class Subscription {
 
     void show(AnswerVersion shown) {
         Span window = shown.answer().window();
-        if (window.start() < from || query.hasRenounced(window) || isWithheld(window)) {
+        if (window.start() < from || query.hasRenounced(window)) {
+            return;
+        }
+        if (isWithheld(window)) {
+            withheldFinals.add(window.start());
             return;
         }
         if (after != null && after.start() == window.start()) {
@@ -97,19 +104,16 @@ final class Subscription {
     /** Shows it some more of what it is owed. Returns whether there may be more. */
     boolean serve(Now now) {
         long settledBefore = unsettled.first();
+        for (int shown = 0; hasReleasedFinal() && shown < WINDOWS_AT_ONCE; shown++) {
+            showPresent(query.windows().window(withheldFinals.removeFirst()));
+        }
         for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
             Span window = replay.window(replay.first());
             if (isWithheld(window)) {
                 return false;
             }
             replay = pastEmptyHours(replay.endingAfter(window.end()));
-            Optional.ofNullable(sharedPlan.pendingAnswers().get(window))
-                    .ifPresentOrElse(
-                            this::showCurrent,
-                            () -> sharedPlan
-                                    .finalAnswer(window, finals)
-                                    .map(AnswerVersion::ofFinal)
-                                    .ifPresent(this::show));
+            showPresent(window);
         }
         settle();
         if (after != null
@@ -118,7 +122,21 @@ final class Subscription {
             awaited.answer().await(after, now);
             return true;
         }
-        return replay.first() <= replayUpTo || unsettled.first() != settledBefore;
+        return replay.first() <= replayUpTo || unsettled.first() != settledBefore || hasReleasedFinal();
+    }
+
+    private void showPresent(Span window) {
+        Optional.ofNullable(sharedPlan.pendingAnswers().get(window))
+                .ifPresentOrElse(
+                        this::showCurrent,
+                        () -> sharedPlan
+                                .finalAnswer(window, finals)
+                                .map(AnswerVersion::ofFinal)
+                                .ifPresent(this::show));
+    }
+
+    private boolean hasReleasedFinal() {
+        return !withheldFinals.isEmpty() && !isWithheld(query.windows().window(withheldFinals.first()));
     }
 
     /** Moves {@link #unsettled} past the windows of which the follower needs nothing more, and tells it so. */
@@ -143,7 +161,10 @@ final class Subscription {
 
     /** A window that this hub merely lacks does not count, since the other hub may supply its final answer. */
     private boolean willNeverBeShown(Span window) {
-        if (awaitsReplay(window) || sharedPlan.pendingAnswers().containsKey(window) || query.hasUnopened(window)) {
+        if (awaitsReplay(window)
+                || withheldFinals.contains(window.start())
+                || sharedPlan.pendingAnswers().containsKey(window)
+                || query.hasUnopened(window)) {
             return false;
         }
         return query.hasGivenUp(window)
