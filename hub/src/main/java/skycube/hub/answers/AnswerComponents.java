@@ -73,7 +73,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         gate = new CatchUpAnswerGate(links);
         publisher = new FinalPublisher(fleet, links, finals, claims, changed);
         expiry = new WindowExpiry(sharedPlans, finals, links, changed, publisher::isSureOfFleet);
-        copies = new PeerCopyCoordinator(parts, windowStore, links, finals, expiry, publisher);
+        copies = new PeerCopyCoordinator(parts, windowStore, links, finals, publisher);
         rollCall = new WindowSitesFinder(fleet, windowStore, links);
         long heapBytes = parts.capacity().heapBytes();
         var tails = new TailFetcher(parts.store(), windowStore::knownLog, links.tails(), heapBytes);

@@ -91,9 +91,7 @@ final class AnswerScheduler {
         long confirmedTime = links.sites().time().confirmed(now);
         plans.forEach(plan -> visitQueries(plan, confirmedTime, now));
         clock.reviewDoubt(now);
-        if (expiry.giveUpLost(plans)) {
-            recovery.onFinalsMissing();
-        }
+        expiry.giveUpLost(plans, recovery::onFinalsMissing);
         gate.review(sharedPlans.pendingAnswers(), now);
         plans.forEach(plan -> visit(plan, now));
         if (budget.isTrimDue(now)) {

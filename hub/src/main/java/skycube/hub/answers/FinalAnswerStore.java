@@ -109,8 +109,15 @@ final class FinalAnswerStore {
         expiry.write(hourOf(window), List.of(new Store.Put(givenUpKey(plan, window, query), new byte[0])));
     }
 
-    void deleteGivenUp(long plan, Span window, long query) {
-        store.write(List.of(new Store.Delete(givenUpKey(plan, window, query))));
+    /**
+     * Completes an answer from the other hub, and takes back every query's note that it will never have it. No hub makes a second final
+     * of a claimed window while a query that may have shown the first is still there. It is one write, since a stored answer is not
+     * copied again, and a note that outlasted it in a crash would stay for good.
+     */
+    void putCopiedHeading(long plan, Span window, byte[] heading) {
+        expiry.write(
+                hourOf(window),
+                List.of(new Store.Delete(key(plan, window, GIVEN_UP)), new Store.Put(key(plan, window, 0), heading)));
     }
 
     boolean isGivenUp(long plan, Span window, long query) {

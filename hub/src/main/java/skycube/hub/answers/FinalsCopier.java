@@ -219,7 +219,7 @@ final class FinalsCopier {
         for (Copy copy : ended) {
             copies.remove(copy.key);
             if (copy.heading.length > 0 && !finals.has(copy.key.plan, copy.key.window)) {
-                finals.putPart(copy.key.plan, copy.key.window, 0, copy.heading);
+                finals.putCopiedHeading(copy.key.plan, copy.key.window, copy.heading);
                 finals.derived().announce(copy.key.plan, copy.key.window);
             }
             outcomes.add(new Outcome(copy.sharedPlan, copy.key.window, copy.heading.length > 0));

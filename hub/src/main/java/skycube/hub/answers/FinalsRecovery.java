@@ -108,8 +108,8 @@ final class FinalsRecovery {
         byte[] denier = store.get(LOST_KEY);
         byte[] present = new ByteWriter().fixed(claimant).toArray();
         if (denier != null && !Arrays.equals(denier, present)) {
-            store.write(List.of(new Store.Put(LOST_KEY, present)));
             startOver();
+            store.write(List.of(new Store.Put(LOST_KEY, present)));
         }
         peersClaimant = present;
     }

@@ -225,13 +225,6 @@ final class LiveQueryState {
         answerCache.remove(window.start());
     }
 
-    void undoGivingUp(Span window) {
-        if (hasGivenUp(window)) {
-            finals.deleteGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
-            givenUp.put(window, false);
-        }
-    }
-
     boolean hasGivenUp(Span window) {
         if (givenUp.size() > 2 * sharedPlan.pendingAnswers().size() + SPARE_VERDICTS) {
             givenUp.clear();
@@ -298,6 +291,7 @@ final class LiveQueryState {
     }
 
     void onCopied(Span window) {
+        givenUp.remove(window);
         newestCopy = newestCopy.filter(newest -> newest.end() > window.end()).or(() -> Optional.of(window));
         subscriptions.forEach(subscription -> subscription.follower().onCopied(window));
     }

@@ -20,7 +20,6 @@ final class PeerCopyCoordinator {
     private final FinalsCopier copier;
     private final SiteTotalsCopier totalsCopier;
     private final FinalsRecovery recovery;
-    private final WindowExpiry expiry;
     private final FinalPublisher publisher;
 
     PeerCopyCoordinator(
@@ -28,10 +27,8 @@ final class PeerCopyCoordinator {
             WindowStore windowStore,
             LinkState links,
             FinalAnswerStore finals,
-            WindowExpiry expiry,
             FinalPublisher publisher) {
         this.finals = finals;
-        this.expiry = expiry;
         this.publisher = publisher;
         copier = new FinalsCopier(finals, links.peer());
         totalsCopier =
@@ -81,7 +78,6 @@ final class PeerCopyCoordinator {
         SharedPlan sharedPlan = outcome.sharedPlan();
         sharedPlan.wake();
         if (outcome.isCopied()) {
-            expiry.onCopied(sharedPlan, outcome.window());
             sharedPlan.queries().stream()
                     .filter(query -> query.windows().has(outcome.window()))
                     .forEach(query -> query.onCopied(outcome.window()));

@@ -105,10 +105,12 @@ final class WindowExpiry {
     }
 
     /**
-     * Gives up the windows of those plans that can never be final, and returns whether there were any. The other hub may have one's final and
-     * lack the next, so it is asked for each.
+     * Gives up the windows of those plans that can never be final. The other hub may have one's final and lack the next, so it is
+     * asked for each.
+     *
+     * @param beforeVerdicts runs if there are any, so what it writes outlasts every crash that a verdict does
      */
-    boolean giveUpLost(List<SharedPlan> plans) {
+    void giveUpLost(List<SharedPlan> plans, Runnable beforeVerdicts) {
         boolean isOnlyHub = links.peer().name().isEmpty();
         List<PendingAnswer> lost = plans.stream()
                 .flatMap(plan -> plan.pendingAnswers().values().stream())
@@ -116,8 +118,10 @@ final class WindowExpiry {
                         || (pending.inquiry().isExpiredAtSite()
                                 && (isOnlyHub || pending.inquiry().isLost())))
                 .toList();
-        giveUp(lost, GONE);
-        return !lost.isEmpty();
+        if (!lost.isEmpty()) {
+            beforeVerdicts.run();
+            giveUp(lost, GONE);
+        }
     }
 
     /**
@@ -143,14 +147,6 @@ final class WindowExpiry {
         // Only what is noted as expired may go, or a longer retention would have it made again.
         finals.expire(
                 Math.min(sealed(), links.sites().time().expiredBy() + finalsMillis), finalsMillis, this::neededUntil);
-    }
-
-    /**
-     * The other hub has supplied a final answer after all. It takes the place of a verdict, since no hub makes a second final of a
-     * claimed window while a query that may have shown the first is still there.
-     */
-    void onCopied(SharedPlan sharedPlan, Span window) {
-        sharedPlan.queries().forEach(query -> query.undoGivingUp(window));
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
