@@ -15,6 +15,7 @@ import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.QueryDefinition;
 import skycube.wire.Session;
@@ -53,6 +54,8 @@ final class CatalogUpToDateCheck {
     private long requestAfterLoss;
     private long checkedAt = Now.LONG_AGO;
     private Catalog sharedWithOtherHub = Catalog.EMPTY;
+    /** The other hub's entry in the fleet, as it was when their catalogs were last equal. */
+    private Optional<Fleet.Hub> sharedUnder = Optional.empty();
 
     CatalogUpToDateCheck(Store store, LinkComponents links, Supplier<Now> polledAt) {
         this.store = store;
@@ -67,6 +70,7 @@ final class CatalogUpToDateCheck {
                         session.peerHasStoredAll(stored) && session.unstored().isEmpty())
                 .isPresent()) {
             sharedWithOtherHub = stored;
+            sharedUnder = otherHub();
         }
         long loss = links.membership().diskLosses().atEitherHub();
         if (loss == madeUpLoss || now.since(checkedAt) < CHECK_MILLIS) {
@@ -182,6 +186,18 @@ final class CatalogUpToDateCheck {
     boolean mayHaveLostChangeAfter(long time) {
         long loss = links.membership().diskLosses().atEitherHub();
         return loss != madeUpLoss && time < loss && !sitesToAsk().isEmpty();
+    }
+
+    /** Whether the other hub was added again, has not been heard since, and may bring a query that no site in service has. */
+    boolean mayOtherHubBringBackQueries() {
+        Fleet fleet = links.sites().fleet();
+        return otherHub().filter(fleet::mayHaveAddedAgain).isPresent()
+                && !otherHub().equals(sharedUnder)
+                && fleet.sites().stream().anyMatch(site -> site.writeOff().isPresent());
+    }
+
+    private Optional<Fleet.Hub> otherHub() {
+        return links.peer().name().flatMap(links.sites().fleet()::hub);
     }
 
     /** With no site to ask, those that have left are all that a hub has to go by. */

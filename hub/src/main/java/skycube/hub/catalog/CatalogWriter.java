@@ -102,9 +102,19 @@ public final class CatalogWriter {
     /** A DELETE is told that there is no such query. It is carried out after all if a removed hub brings one back. */
     void noteDenial(String name, OptionalLong id) {
         if (links.sites().fleet().hasRemovedAnyHub() && !name.startsWith("~")) {
-            denied.add(
-                    name, id, Math.min(time(), links.membership().diskLosses().atEitherHub()));
+            denied.add(name, id, Math.min(time(), removedHubsQueriesBefore()));
         }
+    }
+
+    /**
+     * A removed hub takes queries until it hears of its removal. While this hub is the only one, no other can have added a query
+     * that is unknown here. A hub of the fleet can, and may yet acknowledge it when the PUT is repeated.
+     */
+    private long removedHubsQueriesBefore() {
+        long removedAt = links.membership().diskLosses().atEitherHub();
+        return links.peer().name().isEmpty()
+                ? Math.max(removedAt, links.sites().time().sealed())
+                : removedAt;
     }
 
     /** Before this time, the other hub may have made windows anew without asking this folder for their finals. */

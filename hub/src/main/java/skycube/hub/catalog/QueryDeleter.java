@@ -57,7 +57,7 @@ public final class QueryDeleter {
                 || catalogStore.names().isContested(query.name());
     }
 
-    /** A hub may have lost the query with its disk. Completes with true once no site can still bring it back. */
+    /** A hub may have lost the query with its disk. Completes with true once no node can still bring it back. */
     private CompletableFuture<Boolean> awaitLostAdditions(String name, OptionalLong id) {
         long freeSince = catalogStore.names().deletedAs(name).stream()
                 .filter(_ -> id.isEmpty())
@@ -65,7 +65,10 @@ public final class QueryDeleter {
                 .max()
                 .orElse(Long.MIN_VALUE);
         return writer.await(
-                () -> !writer.upToDateCheck().mayHaveLostChangeAfter(freeSince), CONFIRM_MILLIS, polledAt.get());
+                () -> !writer.upToDateCheck().mayHaveLostChangeAfter(freeSince)
+                        && !writer.upToDateCheck().mayOtherHubBringBackQueries(),
+                CONFIRM_MILLIS,
+                polledAt.get());
     }
 
     private @Nullable QueryDefinition targetOf(String name, OptionalLong id) {

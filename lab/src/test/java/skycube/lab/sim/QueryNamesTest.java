@@ -346,13 +346,54 @@ class QueryNamesTest {
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(15), now));
         assertThat(delete(EAST, "q")).isEqualTo(UNKNOWN);
 
+        addWestAgain();
+        hubs.reconnect(WEST);
+
+        assertBothList("other " + SECOND);
+    }
+
+    @Test
+    void norOneThatItTookAfterARemovalOfWhichItHadNotHeard() {
+        hideAndRemoveWest();
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
+        hubs.run(20);
+        assertThat(delete(EAST, "q")).isEqualTo(UNKNOWN);
+        assertThat(delete(EAST, "later")).isEqualTo(UNKNOWN);
+        hubs.put(WEST, "later", SECOND);
+
+        addWestAgain();
+        hubs.reconnect(WEST);
+
+        assertBothList("later " + SECOND);
+    }
+
+    @Test
+    void noQueryIsCalledUnknownUntilAHubThatWasAddedAgainIsHeard() {
+        hideAndRemoveWest();
+        hubs.put(WEST, "q", FIRST);
+        addWestAgain();
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
+
+        hubs.reconnect(WEST);
+
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "never")).isEqualTo(UNKNOWN);
+    }
+
+    private void hideAndRemoveWest() {
+        hubs.cut(WEST, "east", "s0", "s2");
+        hubs.cut(EAST, "s1");
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(15), now));
+    }
+
+    private void addWestAgain() {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(hubs.world().layout());
         hubs.machine(EAST).start();
         hubs.run(20);
-        hubs.reconnect(WEST);
-
-        assertBothList("other " + SECOND);
     }
 
     @Test
