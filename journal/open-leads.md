@@ -10,9 +10,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| simulator | Seeds 9200120, 9200143 and 9200167 fail on f300d8ed, and are untraced |
 | Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
-| documents | `fleet.md` lacks the wait of answers by region after both hubs reboot |
 | tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. |
 | hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
 | console | The console cannot filter by a value with a NUL |
