@@ -3,6 +3,10 @@ package skycube.site.log.store;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins writes that follow each other in a segment file, since the kernel charges far more for a write than for its bytes. Whoever
@@ -12,14 +16,27 @@ final class SegmentAppender {
     /** It holds the batches of a usual entry of the log. */
     private static final int BUFFER_BYTES = 500 << 10;
 
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentAppender.class);
+
+    /** Opens a file to read and write it. */
+    interface Opener {
+        RandomAccessFile open(Path file) throws IOException;
+    }
+
     private final SegmentFolder folder;
+    private final Opener opener;
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private long name;
     private long offset;
     private int buffered;
 
     SegmentAppender(SegmentFolder folder) {
+        this(folder, file -> new RandomAccessFile(file.toFile(), "rw"));
+    }
+
+    SegmentAppender(SegmentFolder folder, Opener opener) {
         this.folder = folder;
+        this.opener = opener;
     }
 
     synchronized void write(long segment, long at, byte[] bytes) {
@@ -47,7 +64,7 @@ final class SegmentAppender {
         if (buffered == 0) {
             return;
         }
-        try (var file = new RandomAccessFile(folder.file(name).toFile(), "rw")) {
+        try (var file = opener.open(folder.file(name))) {
             if (offset == 0 || !isSorted(file)) {
                 file.seek(offset);
                 file.write(buffer, 0, buffered);
@@ -64,8 +81,15 @@ final class SegmentAppender {
         buffered = 0;
     }
 
-    private static boolean isSorted(RandomAccessFile file) throws IOException {
+    /** A file whose head cannot be read counts as plain, since it is verified later, and copied from a peer if need be. */
+    private boolean isSorted(RandomAccessFile file) throws IOException {
         byte[] head = new byte[SortedBatchGroup.FILE_HEAD.length];
-        return file.read(head) == head.length && SegmentFile.beginsSorted(head);
+        try {
+            return file.read(head) == head.length && SegmentFile.beginsSorted(head);
+        } catch (IOException e) {
+            LOG.debug("Cannot read the head of {}", folder.file(name), e);
+            folder.suspect(List.of(name));
+            return false;
+        }
     }
 }
