@@ -1,6 +1,7 @@
 """A well-behaved source: it names itself, keeps its backlog in order and tries the next node when one fails."""
 
 import gzip
+import math
 import queue
 import random
 import threading
@@ -63,6 +64,9 @@ class Producer:
             batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
             line = traffic.line_of(batch.records[-1], self.chance, self.record.added_fields)
             lines.append("{" + self.habits.more_members + line[1:])
+            if ts >= self.record.retired.get(self.site, math.inf):  # a site rejects what lies after its time in service
+                batch.records.pop()
+                batch.bad_lines.append(len(lines))
             for _ in range(self.bad_lines_due()):
                 lines.append(traffic.bad_line(self.chance, made))
                 batch.bad_lines.append(len(lines))
