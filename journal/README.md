@@ -582,3 +582,13 @@ Older entries use [older names of classes](class-names.md).
 - [export-values-at-the-edge](export-values-at-the-edge.md): two values that an export mishandled.
 - [qualified-cast-finds-no-table](qualified-cast-finds-no-table.md): a cast to `pg_catalog.numeric` found no table.
 - [click-meets-replaced-heading](click-meets-replaced-heading.md): a test of the console never got its click through.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes for 0.3.0 cost in a steady state.
+- [cuts-compared-without-spaces](cuts-compared-without-spaces.md): two cuts were taken for equal although their texts differed.
+- [half-renewal-hides-expiry](half-renewal-hides-expiry.md): the warning of a certificate's end overlooked the one for HTTPS.
+- [kafka-deleted-fields](kafka-deleted-fields.md): records were read by an old header after Kafka had deleted the new one.
+- [lambda-parameter-or-column](lambda-parameter-or-column.md): a lambda's parameter was taken for a column, and the reverse.
+- [last-shares-for-tokens](last-shares-for-tokens.md): three limits had no share for each token.
+- [link-targets-by-time](link-targets-by-time.md): a link's missed targets are told by time, and names only confirm.
+- [passing-trouble-exits-2](passing-trouble-exits-2.md): a node stayed down after passing trouble.
+- [quoted-empty-row](quoted-empty-row.md): a quoted empty row of a lookup silenced a rule.
+- [syslog-ng-drops-dashes](syslog-ng-drops-dashes.md): the manual's syslog-ng destination dropped requests without bytes.
