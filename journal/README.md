@@ -592,3 +592,11 @@ Older entries use [older names of classes](class-names.md).
 - [passing-trouble-exits-2](passing-trouble-exits-2.md): a node stayed down after passing trouble.
 - [quoted-empty-row](quoted-empty-row.md): a quoted empty row of a lookup silenced a rule.
 - [syslog-ng-drops-dashes](syslog-ng-drops-dashes.md): the manual's syslog-ng destination dropped requests without bytes.
+- [accepted-loss-spent-in-vain](accepted-loss-spent-in-vain.md): `accept-data-loss` did not free a site with a truncated file.
+- [copied-final-stays-gone](copied-final-stays-gone.md): a window stayed 410 although its final had been copied.
+- [hidden-hub-revives-query](hidden-hub-revives-query.md): a hub that was added again brought back a query after its 404.
+- [otlp-exponent-drops-batch](otlp-exponent-drops-batch.md): an integer with an exponent cost a whole OTLP request.
+- [refused-site-hides-loss](refused-site-hides-loss.md): a refused site's own answers hid its loss.
+- [site-leads-settled](site-leads-settled.md): four leads at the sites.
+- [stream-skips-withheld-final](stream-skips-withheld-final.md): a stream skipped a final that had been withheld for a moment.
+- [unreadable-newest-segment](unreadable-newest-segment.md): a node could not start on an unreadable head of its newest record file.
