@@ -41,3 +41,6 @@ An outside check floods thirteen queries at nodes with 320 MB of heap and disks 
 
 So the release has the fault too. Two runs each cannot tell whether it has become more frequent. No answer was wrong. Most runs reach all their finals despite such
 failures, but no failed run was left going, so we have not shown that all do. Nothing was changed.
+
+Three more runs on 816f9a60, each on two busy cores, all passed, in 400, 311 and 338 s with a flood of 60 s. So the last finals still take minutes. One of the four runs above failed, and at that rate
+three passes in a row have a chance of 42%. We therefore do not count it as mended.
