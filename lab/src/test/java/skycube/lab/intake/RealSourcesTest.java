@@ -166,7 +166,7 @@ class RealSourcesTest {
             awaitSaved("domain = 'syslog.example' AND path = '/unchanged'", 1);
         }
         assertThat(cluster.clients().node(node.name()).read("/v1/rejected").toString())
-                .contains("bytes: expected 0 to 2^40, found -1");
+                .contains("bytes: expected 0 to 2^40, found \\\"-1\\\"");
     }
 
     @Test
