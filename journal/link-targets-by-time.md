@@ -21,6 +21,10 @@ after a pause, and when a link has come back to a known target.
 
 **A wrong guess.** Weekdays count as numbers, so the first build held `sat.example` for a file of `sun.example`. Weekdays that both ends share must now match.
 
+An independent test of that build found more. A link that went back to a new target lost the one between, since the present target's lines were taken to show since when the link
+had led there. Only the link's own time shows that. Links behind links, and a folder link beside its targets, were not searched. A second instance's file with numbers between
+was sent, although it overlapped the old target's last lines. Each is now among the tests.
+
 **Cost.** A neighbour in the same format that has never been written at the same time as this log brings a question, where its name used to rule it out. So does a
 missed target that lacks a number which both ends share by chance. A start after a change lists the folder, and decompresses the archives in question up to twice.
 

@@ -85,6 +85,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
                 "20270108-PM 20270109-AM 20270109-PM",
                 "20270106-3fa9c1 20270107-b41e0d 20270109-7c21d4",
                 "blue green blue",
+                "1 2 2 2 3 2",
                 "blue green blue blue red"
             })
     void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
@@ -169,13 +170,15 @@ class SymlinkTargetsTest extends TimedLogFixture {
     void aLogThatIsWrittenAtTheSameTimeIsNeitherSentNorAskedAbout(String name, String neighbour) throws Exception {
         for (int day = 6; day <= 9; day++) {
             Path file = log.resolveSibling(name.formatted(day));
-            serveOtherLog(log.resolveSibling(neighbour.formatted(day)), 100 * day - 1, 20);
+            // The last day's lines come after the link's last change.
+            int start = day < 9 ? 100 * day : (int) (Instant.now().getEpochSecond() - FIRST_SECOND + 600);
+            serveOtherLog(log.resolveSibling(neighbour.formatted(day)), start - 1, 20);
             linkTo(file);
-            serve(file, 100 * day, 2);
+            serve(file, start, 2);
             if (day == 6) {
                 ship();
             }
-            serve(file, 100 * day + 2, 18);
+            serve(file, start + 2, 18);
         }
 
         ship();
@@ -184,7 +187,46 @@ class SymlinkTargetsTest extends TimedLogFixture {
     }
 
     @Test
-    void norIsAQuietOneThatHasBeenOnOneDay() throws Exception {
+    void norIsTheArchiveOfAnIdleDay() throws Exception {
+        turnLinkThrough("6 8");
+        FileTools.compress(Files.createFile(fileOf("7")), Compression.GZIP);
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run/current/access.log", "access.log"})
+    void aFolderLinkThatHasComeBackIsNoticedBesideItsTargetsAndBehindAnotherLink(String argument) throws Exception {
+        Path link = Files.createDirectory(log.resolveSibling("run")).resolve("current");
+        Files.createSymbolicLink(log, link.resolve("access.log"));
+        arguments = List.of(log.resolveSibling(argument));
+        for (String name : List.of("blue", "green", "blue")) {
+            Files.deleteIfExists(link);
+            Files.createSymbolicLink(
+                    link, Files.createDirectories(home.resolve("data").resolve(name)));
+            serve(log, written.size(), 2);
+            if (site.records().isEmpty()) {
+                ship();
+                Thread.sleep(3 * ListedFile.TICK_MILLIS);
+            }
+        }
+
+        assertThatThrownBy(this::ship).hasMessageContaining("green/access.log");
+    }
+
+    @Test
+    void aFileWithNumbersBetweenIsNotSentIfItWasWrittenAlongWithTheOldTargetsLastLines() throws Exception {
+        turnLinkThrough("1000 1200");
+        serve(fileOf("1000"), 2, 12);
+        serveOtherLog(fileOf("1100"), 8, 8);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access-1100.log");
+    }
+
+    @Test
+    void aQuietLogIsNotAskedAboutIfItWasWrittenAtTheSameTimeOnOneDay() throws Exception {
         serveOtherLog(log.resolveSibling("quiet-6.log"), 0, 4);
         serveOtherLog(log.resolveSibling("quiet-7.log"), 10, 1);
         turnLinkThrough("6 7");

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Writes logs as nginx does, with times in whole seconds. */
 abstract class TimedLogFixture extends ShippingFixture {
+    static final long FIRST_SECOND = 1_799_000_000;
+
     /** Where a file system keeps none, Java gives the time of the last change, and the shipper refuses more often. */
     @BeforeEach
     void requireCreationTimes() throws IOException {
@@ -28,7 +30,7 @@ abstract class TimedLogFixture extends ShippingFixture {
     }
 
     void request(Path file, int second, String path) throws IOException {
-        written.add("{\"ts\":%d000,\"path\":\"%s\"}".formatted(1_799_000_000 + second, path));
+        written.add("{\"ts\":%d000,\"path\":\"%s\"}".formatted(FIRST_SECOND + second, path));
         Files.writeString(file, written.getLast() + "\n", CREATE, APPEND);
     }
 

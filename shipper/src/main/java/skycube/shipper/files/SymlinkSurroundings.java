@@ -11,17 +11,23 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Lists the files to which a log's symbolic link could have led. Logs share folders, so it lists each only once. */
 public final class SymlinkSurroundings {
     private record Level(Path root, int depth) {}
+
+    private record Link(Path path, Path target, long placedMillis) {}
+
+    /** Linux follows no more. */
+    private static final int MAX_LINKS = 40;
 
     private final Path state;
     private final Map<Level, List<ListedFile>> listings = new HashMap<>();
@@ -31,32 +37,30 @@ public final class SymlinkSurroundings {
         this.state = state.toRealPath();
     }
 
-    /** When the last link in the log's path was made, or 0 if there is none. */
+    /** When the newest of the links that lead to the log was put in place, or 0 if there is none. */
     public static long linkedMillis(Path log) throws IOException {
-        Optional<Path> link = lastLinkIn(log);
-        try {
-            return link.isEmpty()
-                    ? 0
-                    : Files.getLastModifiedTime(link.get(), LinkOption.NOFOLLOW_LINKS)
-                            .toMillis();
-        } catch (NoSuchFileException _) {
-            return 0; // It is being replaced just now.
-        }
+        return linksTo(log).stream().mapToLong(Link::placedMillis).max().orElse(0);
     }
 
     /**
      * The files that are not empty and lie as deep as one of the two targets, under the nearest folder that holds both. That
-     * folder holds the link too, if the link is above them.
+     * folder also holds what each changed link points at, and the link itself if that is above them.
      */
-    public Set<ListedFile> filesAround(Path log, Path before, Path now) throws IOException {
+    public Set<ListedFile> filesAround(Path log, Path before, Path now, long sinceMillis) throws IOException {
         Path root = folderOf(now);
         while (!before.startsWith(root)) {
             root = folderOf(root);
         }
-        Path ofLink = LogFinder.resolved(folderOf(lastLinkIn(log).orElse(log)).resolve("any"))
-                .getParent();
-        if (ofLink != null && ofLink.getNameCount() > 0 && root.startsWith(ofLink)) {
-            root = ofLink;
+        for (Link link : linksTo(log)) {
+            for (Path end : List.of(link.path(), link.target())) {
+                Path folder = end.getParent();
+                if (link.placedMillis() >= sinceMillis
+                        && folder != null
+                        && folder.getNameCount() > 0
+                        && root.startsWith(folder)) {
+                    root = folder;
+                }
+            }
         }
         var files = new LinkedHashSet<ListedFile>();
         for (Path target : List.of(before, now)) {
@@ -102,12 +106,27 @@ public final class SymlinkSurroundings {
         return files;
     }
 
-    private static Optional<Path> lastLinkIn(Path log) {
-        Path path = log;
-        while (path != null && !Files.isSymbolicLink(path)) {
-            path = path.getParent();
+    /** A link may lead through further links. */
+    private static List<Link> linksTo(Path log) throws IOException {
+        var links = new ArrayList<Link>();
+        var paths = new ArrayDeque<>(List.of(log));
+        while (!paths.isEmpty() && links.size() < MAX_LINKS) {
+            for (Path path = paths.remove(); path != null; path = path.getParent()) {
+                try {
+                    if (Files.isSymbolicLink(path)) {
+                        Path link = folderOf(path).toRealPath().resolve(LogFinder.nameOf(path));
+                        Path target = link.resolveSibling(Files.readSymbolicLink(link));
+                        // A link that was made beforehand and then renamed keeps its time of modification.
+                        var placed = (FileTime) Files.getAttribute(link, "unix:ctime", LinkOption.NOFOLLOW_LINKS);
+                        links.add(new Link(link, LogFinder.resolved(target).normalize(), placed.toMillis()));
+                        paths.add(target);
+                    }
+                } catch (NoSuchFileException _) {
+                    // It is being replaced just now.
+                }
+            }
         }
-        return Optional.ofNullable(path);
+        return links;
     }
 
     private static Path folderOf(Path path) {

@@ -21,10 +21,13 @@ import skycube.shipper.progress.TimeSpan;
 final class BusyPeriodSampler {
     private static final int SAMPLE_BYTES = 64 << 10;
 
+    /** @param lateMillis the time of the line at seven eighths of the file, until which it was probably still in use */
+    record Times(TimeSpan busy, long lateMillis) {}
+
     private record Sampled(ListedFile.Id file, List<String> headers) {}
 
     private final LineFormat format;
-    private final Map<Sampled, Optional<TimeSpan>> periods = new HashMap<>();
+    private final Map<Sampled, Optional<Times>> periods = new HashMap<>();
 
     BusyPeriodSampler(LineFormat format) {
         this.format = format;
@@ -35,9 +38,9 @@ final class BusyPeriodSampler {
      *
      * @param headers those that hold unless the file has its own
      */
-    Optional<TimeSpan> periodOf(ListedFile file, List<String> headers) throws IOException {
+    Optional<Times> timesOf(ListedFile file, List<String> headers) throws IOException {
         var key = new Sampled(file.id(), headers);
-        Optional<TimeSpan> period = periods.get(key);
+        Optional<Times> period = periods.get(key);
         if (period == null) {
             period = new FolderSearch.Hit(file.log(), file)
                     .read(open -> sample(open, format.after(headers)))
@@ -47,13 +50,14 @@ final class BusyPeriodSampler {
         return period;
     }
 
-    private static Optional<TimeSpan> sample(LogFile file, LineFormat reader) throws IOException {
+    private static Optional<Times> sample(LogFile file, LineFormat reader) throws IOException {
         LogContent content = file.content().blocking();
         Optional<Long> first = TimeSpan.firstIn(LineBoundaries.whole(content.read(0, SAMPLE_BYTES)), reader);
         long size = file.isCompressed() ? sizeOf(content) : file.size();
         Optional<Long> early = lastBefore(size / 4, content, reader).or(() -> first);
         Optional<Long> middle = lastBefore(size / 2, content, reader).or(() -> early);
-        return TimeSpan.of(early.or(() -> middle), middle);
+        Optional<Long> late = lastBefore(size - size / 8, content, reader);
+        return TimeSpan.of(early.or(() -> middle), middle).map(busy -> new Times(busy, late.orElse(busy.lastMillis())));
     }
 
     private static Optional<Long> lastBefore(long offset, LogContent content, LineFormat reader) throws IOException {

@@ -75,8 +75,9 @@ final class MissedSymlinkTargetFinder {
                 continue;
             }
             SymlinkChange.LastLook last = lastLookAt(log, entry.getValue());
-            boolean hasChanged = !last.targets().contains(present)
-                    || SymlinkSurroundings.linkedMillis(log) > last.millis() + ListedFile.TICK_MILLIS;
+            long linkedMillis = SymlinkSurroundings.linkedMillis(log);
+            boolean hasChanged =
+                    !last.targets().contains(present) || linkedMillis > last.millis() + ListedFile.TICK_MILLIS;
             if (hasChanged && !last.targets().isEmpty()) {
                 Path before = Collections.max(
                         last.targets(),
@@ -87,8 +88,9 @@ final class MissedSymlinkTargetFinder {
                         new SymlinkChange(
                                 last,
                                 present,
-                                surroundings.filesAround(log, before, present),
-                                file -> sampler.periodOf(file, ofLog)));
+                                linkedMillis,
+                                surroundings.filesAround(log, before, present, last.millis()),
+                                file -> sampler.timesOf(file, ofLog)));
                 entry.getValue().addAll(last.targets());
                 entry.getValue().add(present);
             }
@@ -140,7 +142,9 @@ final class MissedSymlinkTargetFinder {
     private void ask(Path log, List<ListedFile> inDoubt) throws IOException {
         var unread = new ArrayList<ListedFile>();
         for (ListedFile file : inDoubt) {
-            if (!new FolderSearch.Hit(log, file).read(table::knowsFirstRecordOf).orElse(false)) {
+            if (new FolderSearch.Hit(log, file)
+                    .read(open -> open.content().blocking().read(0, 1).length > 0 && !table.knowsFirstRecordOf(open))
+                    .orElse(true)) {
                 unread.add(file);
             }
         }

@@ -36,7 +36,11 @@ final class SymlinkChange {
     record LastLook(Set<Path> targets, long millis, List<TimeSpan> read) {}
 
     interface BusyPeriods {
-        Optional<TimeSpan> of(ListedFile file) throws IOException;
+        Optional<BusyPeriodSampler.Times> timesOf(ListedFile file) throws IOException;
+
+        default Optional<TimeSpan> of(ListedFile file) throws IOException {
+            return timesOf(file).map(BusyPeriodSampler.Times::busy);
+        }
     }
 
     private final LastLook last;
@@ -48,7 +52,8 @@ final class SymlinkChange {
     /** The times at which it is known where the link led. */
     private final List<TimeSpan> accounted;
 
-    SymlinkChange(LastLook last, Path present, Collection<ListedFile> files, BusyPeriods periods) {
+    /** @param linkedMillis the link has led to the present target ever since, if that is after the last look */
+    SymlinkChange(LastLook last, Path present, long linkedMillis, Collection<ListedFile> files, BusyPeriods periods) {
         this.last = last;
         this.present = present;
         this.files = files;
@@ -57,25 +62,33 @@ final class SymlinkChange {
         readUntilMillis =
                 last.read().stream().mapToLong(TimeSpan::lastMillis).max().orElse(Long.MIN_VALUE);
         accounted = new ArrayList<>(last.read());
+        if (linkedMillis > last.millis() + ListedFile.TICK_MILLIS) {
+            accounted.add(new TimeSpan(linkedMillis + ListedFile.TICK_MILLIS, Long.MAX_VALUE));
+        }
     }
 
     /** The files whose names and times both say that they were targets. Call it once, and before {@link #inDoubt}. */
     List<Path> sureTargets(Predicate<ListedFile> isFollowed) throws IOException {
         var numbered = new LinkedHashMap<ListedFile, TimeSpan>();
+        // These times are too uncertain to rule a file out, but leave one in doubt that would otherwise be sent.
+        var likelyAccounted = new ArrayList<TimeSpan>();
         for (ListedFile file : files) {
             boolean isKnown = last.targets().contains(file.uncompressedPath());
-            if (file.path().equals(present) && !isKnown) {
+            if (file.path().equals(present)) {
                 periods.of(file)
-                        .filter(busy -> busy.firstMillis() >= readUntilMillis)
-                        .ifPresent(busy -> accounted.add(new TimeSpan(busy.firstMillis(), Long.MAX_VALUE)));
+                        .ifPresent(busy -> likelyAccounted.add(new TimeSpan(busy.firstMillis(), Long.MAX_VALUE)));
             } else if (series.contains(file.path()) && isKnown) {
-                periods.of(file).ifPresent(accounted::add);
+                periods.timesOf(file).ifPresent(times -> {
+                    accounted.add(times.busy());
+                    likelyAccounted.add(new TimeSpan(times.busy().firstMillis(), times.lateMillis()));
+                });
             } else if (series.contains(file.path()) && !isFollowed.test(file)) {
                 periods.of(file).ifPresent(busy -> numbered.put(file, busy));
             }
         }
         List<ListedFile> sure = numbered.entrySet().stream()
                 .filter(entry -> isUnaccounted(entry.getValue()) && !hasRival(entry, numbered))
+                .filter(entry -> likelyAccounted.stream().noneMatch(entry.getValue()::overlaps))
                 .map(Map.Entry::getKey)
                 .toList();
         sure.stream().map(numbered::get).forEach(accounted::add);
