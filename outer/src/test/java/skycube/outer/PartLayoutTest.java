@@ -26,6 +26,8 @@ class PartLayoutTest {
         count(DISTINCT path), median(latency_us) FROM requests GROUP BY status           | [[status], [status, path]]
         median(latency_us) FROM requests GROUP BY ROLLUP (domain, status)                | [[domain, status], [], [domain]]
         arg_max(path, latency_us), last(path ORDER BY ts) FROM requests GROUP BY status  | [[status, path]]
+        count(DISTINCT status), max(bytes) FILTER (ts < '2001-01-01') FROM requests      | [[status]]
+        site, min(bytes + 1) FILTER (ts < '2001-01-01') FROM requests GROUP BY site      | [[site]]
         """)
     void eachPartHasOnlyTheKeysThatItsAggregatesNeed(String query, String keys) throws Exception {
         assertThat(Oracle.cut("SELECT " + query).parts().stream()

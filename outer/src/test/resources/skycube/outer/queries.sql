@@ -257,6 +257,11 @@ SELECT list_transform([{'x': domain}], x -> x.x)[1], count(*) FROM requests GROU
 SELECT list_transform([{'domain': 'x', 'y': path}], r -> r.domain || r.y)[1], count(*) FROM requests r GROUP BY 1
 SELECT list_transform([{'domain': 'x'}], requests -> requests.domain || r.domain)[1], count(*) FROM requests r GROUP BY 1
 
+-- No record of the span can pass a FILTER.
+SELECT max(bytes) FILTER (ts < '2001-01-01'), typeof(min(bytes / 2) FILTER (false)) FROM requests
+SELECT domain, count(DISTINCT status), min(latency_us) FILTER (ts < '2001-01-01') AS m FROM requests GROUP BY 1 HAVING m IS NULL
+SELECT min(ts) FILTER (false), max(domain) FILTER (false), max(CASE WHEN ts < '2001-01-01' THEN bytes END) FROM requests
+
 -- Collations.
 SELECT quantile_disc(domain COLLATE NOCASE, 0.01) FROM requests WHERE domain > 'A'
 SELECT median(domain COLLATE NOCASE), quantile_disc(domain COLLATE NOCASE, [0.01, 0.9])::VARCHAR FROM requests WHERE domain > 'A'

@@ -102,7 +102,7 @@ final class AggregateFormulas {
                             case "min", "max" ->
                                 childrenOf(call).size() > 1
                                         ? Optional.<JsonNode>empty()
-                                        : split(argument, filter).flatMap(split -> extreme(name, split));
+                                        : split(argument, filter).flatMap(split -> extremeOrNull(name, split));
                             case "bool_or" ->
                                 split(asNumber(argument), filter)
                                         .flatMap(this::sum)
@@ -213,6 +213,13 @@ final class AggregateFormulas {
         return sum(split)
                 .map(sum -> is(sum, "CASE_EXPR") ? sum.at("/case_checks/0/then_expr") : sum)
                 .map(sum -> syntax.template("_0 / _1", sum, countOfValues(split)));
+    }
+
+    /** There is no piece if no record can pass, as with a FILTER on times outside the span. */
+    private Optional<JsonNode> extremeOrNull(String name, Split split) {
+        return split.pieces().isEmpty()
+                ? Optional.of(ifAny(RecordPredicate.FALSE, syntax.template("NULL")))
+                : extreme(name, split);
     }
 
     private Optional<JsonNode> extreme(String name, Split split) {
