@@ -63,6 +63,9 @@ public final class AlertOutbox {
     /** By owner, the labels of its alerts that have not fired. */
     private final Map<String, Set<SortedMap<String, String>>> unfired = new HashMap<>();
 
+    /** The restored pages that are known to have reached no Alertmanager, until {@link #sendRestoredNews}. */
+    private final List<FiredAlert> restoredNews = new ArrayList<>();
+
     private final Set<String> unsaved = new LinkedHashSet<>();
     private final CatchUpGracePeriod gracePeriod;
     /** The cluster's time less the elapsed time. */
@@ -262,7 +265,13 @@ public final class AlertOutbox {
     synchronized void restore(String owner, ByteReader in, boolean withDeliveries, Now now) {
         var restored = new LinkedHashMap<FiredAlert, List<PageDelivery>>();
         while (in.remaining() > 0) {
-            restored.put(FiredAlert.read(owner, in), readDeliveries(withDeliveries ? in.varint() : 0, in, now));
+            FiredAlert firedAlert = FiredAlert.read(owner, in);
+            long count = withDeliveries ? in.varint() : 0;
+            List<PageDelivery> deliveries = readDeliveries(count, in, now);
+            restored.put(firedAlert, deliveries);
+            if (count == receivers.size() && deliveries.stream().allMatch(PageDelivery.NONE::equals)) {
+                restoredNews.add(firedAlert);
+            }
         }
         restored.forEach((firedAlert, deliveries) -> {
             if (firedAlerts.putIfAbsent(firedAlert.alert.labels(), firedAlert) == null) {
@@ -272,6 +281,17 @@ public final class AlertOutbox {
                 }
             }
         });
+    }
+
+    /** Sends the pages that the process before this one had no time to send, unless the other hub was there to page. */
+    synchronized void sendRestoredNews(boolean hasTwinPaged, Now now) {
+        for (FiredAlert firedAlert : restoredNews) {
+            if (!hasTwinPaged && !firedAlert.isEnded && firedAlert.equals(firedAlerts.get(firedAlert.alert.labels()))) {
+                firedAlert.lastsUntil = now.elapsed() + LATE_PAGE_MILLIS;
+                receivers.forEach(receiver -> receiver.onFired(firedAlert));
+            }
+        }
+        restoredNews.clear();
     }
 
     /** They count for nothing if the number of Alertmanagers has changed. */

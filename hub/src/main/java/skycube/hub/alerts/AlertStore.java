@@ -1,11 +1,13 @@
 package skycube.hub.alerts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
@@ -20,8 +22,8 @@ import skycube.hub.model.StoreTable;
  * for any thread, and no write waits for the disk.
  *
  * <pre>
- * key    {@link StoreTable#ALERT_RULES} or {@link StoreTable#ALERT_PAGES}; the owner, as text
- * value  the version, {@value #VERSION}; the {@link StoredRuleState}, or each {@link FiredAlert}
+ * key    {@link StoreTable#ALERT_RULES}, {@link StoreTable#ALERT_PAGES} or {@link StoreTable#ALERT_PROGRESS}; the owner, as text
+ * value  the version, {@value #VERSION}; the {@link StoredRuleState}, each {@link FiredAlert}, or the {@linkplain RuleProgress#takeUnsaved progress}
  *        or else {@value #VERSION_WITH_DELIVERIES}; each {@link FiredAlert} {@linkplain AlertOutbox#takeUnsaved with its deliveries}
  * </pre>
  */
@@ -36,12 +38,29 @@ record AlertStore(Store store, GroupCommit commits) {
                 .flatMap(value -> decodeRule(owner, value));
     }
 
-    void saveRule(String owner, byte[] state, Runnable whenSaved) {
-        commits.submit(List.of(change(StoreTable.ALERT_RULES, owner, VERSION, state)), whenSaved);
+    /** The pages go first, since a group that is stored as resolved raises no page again. */
+    synchronized void saveRule(String owner, byte[] state, AlertOutbox outbox, int format, Runnable whenSaved) {
+        List<Store.Change> changes = unsavedPages(outbox, format);
+        changes.add(change(StoreTable.ALERT_RULES, owner, VERSION, state));
+        commits.submit(changes, whenSaved);
     }
 
     void deleteRule(String owner) {
-        saveRule(owner, new byte[0], () -> {});
+        commits.submit(
+                Stream.of(StoreTable.ALERT_RULES, StoreTable.ALERT_PROGRESS)
+                        .<Store.Change>map(table -> new Store.Delete(key(table, owner)))
+                        .toList(),
+                () -> {});
+    }
+
+    /** By owner. */
+    Map<String, Long> loadProgress() {
+        var progress = new TreeMap<String, Long>();
+        store.scan(
+                StoreTable.ALERT_PROGRESS.prefix(),
+                (key, value) -> decode(ownerIn(key), value, VERSION, (_, in) -> in.signed())
+                        .ifPresent(before -> progress.put(ownerIn(key), before)));
+        return progress;
     }
 
     /** By the owner of each stored rule, {@linkplain StoredRuleState#resumesIn where its alerts go on}. */
@@ -66,14 +85,27 @@ record AlertStore(Store store, GroupCommit commits) {
                 }));
     }
 
-    /** @param format the format that the fleet has confirmed */
-    void savePages(AlertOutbox outbox, int format, Runnable whenSaved) {
+    /**
+     * @param progress by owner. It is stored with the pages that have come of it
+     * @param format the format that the fleet has confirmed
+     */
+    synchronized void savePages(AlertOutbox outbox, Map<String, Long> progress, int format, Runnable whenSaved) {
+        List<Store.Change> changes = unsavedPages(outbox, format);
+        progress.forEach((owner, before) -> changes.add(change(
+                StoreTable.ALERT_PROGRESS,
+                owner,
+                VERSION,
+                new ByteWriter().signed(before).toArray())));
+        commits.submit(changes, whenSaved);
+    }
+
+    /** The caller holds the lock until it has submitted them, so that no older version of them is written later. */
+    private static List<Store.Change> unsavedPages(AlertOutbox outbox, int format) {
         int version = format >= FORMAT_WITH_DELIVERIES ? VERSION_WITH_DELIVERIES : VERSION;
-        commits.submit(
-                outbox.takeUnsaved(version == VERSION_WITH_DELIVERIES).entrySet().stream()
-                        .map(pages -> change(StoreTable.ALERT_PAGES, pages.getKey(), version, pages.getValue()))
-                        .toList(),
-                whenSaved);
+        var changes = new ArrayList<Store.Change>();
+        outbox.takeUnsaved(version == VERSION_WITH_DELIVERIES)
+                .forEach((owner, pages) -> changes.add(change(StoreTable.ALERT_PAGES, owner, version, pages)));
+        return changes;
     }
 
     private static Optional<StoredRuleState> decodeRule(String owner, byte[] value) {

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -29,6 +30,9 @@ import skycube.wire.QueryDefinition;
  */
 public final class Alerting {
     private static final long STATUS_MILLIS = 1_000;
+
+    /** Release 0.2 would not keep a rule's stored progress up to date after a rollback. */
+    private static final int FORMAT_WITH_PROGRESS = 9;
 
     /** To begin following a query reads the disk, so thousands of rules are begun over several turns. */
     private static final int FOLLOWS_AT_ONCE = 200;
@@ -50,6 +54,11 @@ public final class Alerting {
     private final AtomicBoolean isSaving = new AtomicBoolean();
     /** Owners that the store names, as {@link AlertStore#storedRules} has them, until the catalog has said which of them are left. */
     private final Map<String, OptionalLong> restoredOwners = new TreeMap<>();
+
+    /** By owner, for as long. */
+    private final Map<String, Long> restoredProgress;
+
+    private final Map<RuleRunner, Subscription> subscriptions = new HashMap<>();
 
     private @Nullable SortedMap<String, QueryDefinition> queries;
     private volatile boolean isLoaded;
@@ -79,6 +88,8 @@ public final class Alerting {
                 clock);
         parts.store().loadPages(parts.outbox(), clock.get());
         parts.outbox().owners().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
+        restoredProgress = parts.store().loadProgress();
+        restoredProgress.keySet().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
         restoredOwners.putAll(parts.store().storedRules());
         restoredOwners.keySet().removeIf(SiteAlerts::isName);
     }
@@ -108,6 +119,7 @@ public final class Alerting {
         if (now.since(statusReadAt) >= STATUS_MILLIS) {
             statusReadAt = now.elapsed();
             readStatus(feed.status(now), feed.time(now), now);
+            takeBackFromTwin();
             savePages();
         }
         readQueries(feed.queries());
@@ -136,6 +148,7 @@ public final class Alerting {
                 feed.format(),
                 false);
         feed.setPresentSince(returnDetector.presentSince());
+        parts.outbox().sendRestoredNews(view.hasTwinCaughtUp(), now);
         for (SiteAlerts kind : SiteAlerts.values()) {
             String name = kind.alertName();
             List<Alert> firing = kind.firing(
@@ -156,12 +169,18 @@ public final class Alerting {
                 (name, query) -> query.alert().ifPresent(settings -> owners.add(keepRunner(name, query, settings))));
         runners.entrySet().stream()
                 .filter(known -> !owners.contains(known.getKey()))
-                .forEach(gone -> gone.getValue().close());
+                .forEach(gone -> close(gone.getValue()));
         runners.keySet().retainAll(owners);
         restoredOwners.keySet().stream()
                 .filter(owner -> !owners.contains(owner))
                 .forEach(gone -> RuleRunner.forget(gone, parts));
         restoredOwners.clear();
+        restoredProgress.clear();
+    }
+
+    private void close(RuleRunner runner) {
+        runner.close();
+        subscriptions.remove(runner);
     }
 
     /** Returns the rule's owner. That has the name in it, since a query's name can change, and its alerts' labels with it. */
@@ -171,7 +190,15 @@ public final class Alerting {
             Supplier<Rule> rule =
                     () -> new Rule(name, settings, feed.shapeOf(query), query.windows(), query.createdAt());
             var runner = new RuleRunner(
-                    owner, name, query, rule, restoredOwners.getOrDefault(owner, OptionalLong.empty()), parts);
+                    owner,
+                    name,
+                    query,
+                    rule,
+                    restoredOwners.getOrDefault(owner, OptionalLong.empty()),
+                    Stream.ofNullable(restoredProgress.get(owner))
+                            .mapToLong(Long::longValue)
+                            .findAny(),
+                    parts);
             runners.put(owner, runner);
             toFollow.add(runner);
             runner.wake();
@@ -189,23 +216,39 @@ public final class Alerting {
     }
 
     private boolean follow(RuleRunner runner, Now now) {
-        OptionalLong replayFrom = runner.replayFrom(feed);
-        boolean follows = feed.follow(runner.name(), OptionalLong.empty(), new Subscription(runner), now);
-        if (!follows) {
-            return false;
+        var subscription = new Subscription(runner);
+        boolean follows = feed.follow(runner.name(), OptionalLong.empty(), subscription, now);
+        if (follows) {
+            subscriptions.put(runner, subscription);
+            runner.replayMissedFinals(feed, now);
         }
-        if (replayFrom.isPresent()) {
-            feed.follow(runner.name(), replayFrom, new MissedFinalsFollower(runner, feed.time(now)), now);
+        return follows;
+    }
+
+    private void takeBackFromTwin() {
+        RuleEvaluationContext hub = parts.hub().get();
+        for (RuleRunner runner : runners.values()) {
+            if (runner.takeBackFromTwin(hub) && subscriptions.get(runner) instanceof Subscription subscription) {
+                subscription.onEnd();
+            }
         }
-        runner.onFollowed();
-        return true;
     }
 
     private void savePages() {
-        if (parts.outbox().hasUnsaved() && isSaving.compareAndSet(false, true)) {
+        if (isSaving.get()) {
+            return;
+        }
+        var progress = new TreeMap<String, Long>();
+        if (view.format() >= FORMAT_WITH_PROGRESS) {
+            runners.forEach(
+                    (owner, runner) -> runner.takeUnsavedProgress().ifPresent(before -> progress.put(owner, before)));
+        }
+        if (parts.outbox().hasUnsaved() || !progress.isEmpty()) {
+            isSaving.set(true);
             parts.workers()
                     .disk()
-                    .execute(() -> parts.store().savePages(parts.outbox(), view.format(), () -> isSaving.set(false)));
+                    .execute(() -> parts.store()
+                            .savePages(parts.outbox(), progress, view.format(), () -> isSaving.set(false)));
         }
     }
 
@@ -221,6 +264,13 @@ public final class Alerting {
         @Override
         public void onAnswer(Answer answer) {
             runner.offer(answer);
+        }
+
+        @Override
+        public void onSettled(long before) {
+            if (!hasEnded) {
+                runner.onSettled(before);
+            }
         }
 
         @Override

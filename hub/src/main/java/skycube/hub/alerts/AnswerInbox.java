@@ -38,6 +38,13 @@ final class AnswerInbox {
         }
     }
 
+    /** It is the greatest long if none waits. */
+    long oldestStart() {
+        return waiting.isEmpty()
+                ? Long.MAX_VALUE
+                : waiting.firstEntry().getValue().window().start();
+    }
+
     /** Windows take turns from the oldest to the newest, so one that is revised often keeps no other waiting. */
     @Nullable
     Answer peek() {

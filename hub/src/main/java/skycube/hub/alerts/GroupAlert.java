@@ -74,6 +74,11 @@ final class GroupAlert {
         awaitsNewWindow = true;
     }
 
+    /** See {@link RuleState#onTakenBack}. */
+    void onTakenBack(long window) {
+        missedUpTo = Math.min(missedUpTo, window - 1);
+    }
+
     /** Whether only a proof of the row's absence can end it. */
     boolean needsProof() {
         return isFiring() || lastTrueIn > endedIn;

@@ -18,9 +18,17 @@ final class MissedFinalsFollower implements AnswerFollower {
     @Override
     public void onAnswer(Answer answer) {
         if (answer.window().end() > beganAt) {
+            runner.onReplayed(this, Long.MAX_VALUE);
             onEnd();
         } else if (answer.isFinal()) {
             runner.offer(answer);
+        }
+    }
+
+    @Override
+    public void onSettled(long before) {
+        if (!hasEnded) {
+            runner.onReplayed(this, before);
         }
     }
 

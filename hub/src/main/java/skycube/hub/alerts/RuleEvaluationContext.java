@@ -36,6 +36,16 @@ record RuleEvaluationContext(
         return format >= FORMAT_WITH_ROW_NUMBERS;
     }
 
+    /** Whether the other hub has had the time to page for all that was true before this one's return. */
+    boolean hasTwinCaughtUp() {
+        return twinPresentSince < returnedAt - TWIN_CATCH_UP_MILLIS;
+    }
+
+    /** A window that is not copied may have only just come from its site. A copy may be from a hub that is still catching up itself. */
+    boolean twinMayNotHaveJudged() {
+        return !isCopy || twinPresentSince > time - RuleProgress.HANDOVER_MILLIS;
+    }
+
     /**
      * Whether the window ended in this hub's absence, the other hub has paged for its rows, and the next window may have resolved those pages by now.
      * A hub gets the windows that it has missed some seconds after its return.
@@ -44,7 +54,7 @@ record RuleEvaluationContext(
         long nextEnd = window.end() + slideMillis;
         if (nextEnd <= returnedAt) {
             // The hub that makes a final answer judges it, whenever it started.
-            return isCopy || twinPresentSince < Math.max(window.end(), returnedAt - TWIN_CATCH_UP_MILLIS);
+            return isCopy || twinPresentSince < window.end() || hasTwinCaughtUp();
         }
         // A hub that came back later still may have left this window to this one.
         boolean wasTwinThere = twinPresentSince < window.end() || (isCopy && twinPresentSince == Long.MAX_VALUE);

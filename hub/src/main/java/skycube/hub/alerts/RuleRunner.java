@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerFollower;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -40,11 +41,23 @@ final class RuleRunner {
     /** The windows whose final answers were copied from the other hub, until they are judged. */
     private final Set<Span> copied = ConcurrentHashMap.newKeySet();
 
+    private final RuleProgress progress;
+    /** See {@link RuleProgress#takeUnsaved}. It is from before the hub's start. */
+    private final OptionalLong judgedBefore;
+
+    /** The start of the window whose answer the running task has, or else the greatest long. */
+    private long judging = Long.MAX_VALUE;
+    /** The start of the oldest window that was taken back from the other hub, until a task has told the state. */
+    private OptionalLong takenBack = OptionalLong.empty();
+
+    private @Nullable MissedFinalsFollower replay;
     private boolean isScheduled;
     private boolean isWoken;
+    /** Only the hub's thread touches it. */
+    private boolean hasFollowed;
+
     private boolean hasRun;
     private volatile boolean isClosed;
-    private volatile boolean hasFollowed;
     private volatile OptionalLong resumesIn;
 
     /** Only the running task touches these two. The first task loads the state. */
@@ -62,7 +75,10 @@ final class RuleRunner {
             QueryDefinition query,
             Supplier<Rule> rule,
             OptionalLong resumesIn,
+            OptionalLong judgedBefore,
             Parts parts) {
+        this.judgedBefore = judgedBefore;
+        progress = new RuleProgress(judgedBefore);
         this.query = query;
         this.resumesIn = resumesIn;
         this.owner = owner;
@@ -76,21 +92,71 @@ final class RuleRunner {
     }
 
     /**
-     * The start of the oldest window that it must be shown after a break in its answers. A wait runs only through windows that the rule has
+     * Has it shown the finals that it lacks after a break in its answers. Call it once it follows its query again. A wait runs only through windows that the rule has
      * seen, so it needs those that became final meanwhile. One that ended as the newest began may not have been final yet.
-     * At first it also needs the finals that the hub made between its start and the rule's first turn.
      */
-    OptionalLong replayFrom(AnswerFeed feed) {
-        LongStream unseen = hasFollowed ? LongStream.empty() : feed.ownFinalsFrom(query).stream();
+    void replayMissedFinals(AnswerFeed feed, Now now) {
+        OptionalLong unjudged = hasFollowed ? OptionalLong.empty() : unjudgedAtStart(feed);
         LongStream waitedOn = resumesIn.stream()
                 .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
                 .map(end -> Math.max(
                         query.windows().first(), end - 2 * query.windows().length()));
-        return LongStream.concat(unseen, waitedOn).min();
+        var follower = new MissedFinalsFollower(this, feed.time(now));
+        long from = beginReplay(follower, LongStream.concat(unjudged.stream(), waitedOn));
+        hasFollowed = true;
+        if (from != Long.MAX_VALUE) {
+            feed.follow(name, OptionalLong.of(from), follower, now);
+        }
     }
 
-    void onFollowed() {
-        hasFollowed = true;
+    /** The finals up to the newest that was copied are the other hub's to judge. */
+    private synchronized OptionalLong unjudgedAtStart(AnswerFeed feed) {
+        if (judgedBefore.isEmpty()) {
+            return feed.ownFinalsFrom(query);
+        }
+        long from = judgedBefore.getAsLong();
+        long afterCopies = copied.stream()
+                .mapToLong(copy -> copy.start() + query.windows().slide())
+                .reduce(from, Math::max);
+        RuleEvaluationContext hub = parts.hub().get().ofCopiedFinal();
+        if (afterCopies > from && hub.twinMayNotHaveJudged()) {
+            progress.onLeftToTwin(from, hub);
+        }
+        return OptionalLong.of(afterCopies);
+    }
+
+    /** It takes over what an earlier replay has left undone. */
+    private synchronized long beginReplay(MissedFinalsFollower follower, LongStream starts) {
+        replay = follower;
+        progress.setReplayFrom(starts.reduce(progress.replayFrom(), Math::min));
+        return progress.replayFrom();
+    }
+
+    /** @param before the greatest long once the replay has reached the present */
+    synchronized void onReplayed(MissedFinalsFollower follower, long before) {
+        if (follower.equals(replay)) {
+            progress.setReplayFrom(before);
+        }
+    }
+
+    /** See {@link AnswerFollower#onSettled}. */
+    synchronized void onSettled(long before) {
+        progress.setGivenBefore(before);
+    }
+
+    /** Whether the other hub has gone just after this one left it some windows. If so, the rule must follow its query anew. */
+    synchronized boolean takeBackFromTwin(RuleEvaluationContext hub) {
+        OptionalLong oldest = progress.takeBack(hub);
+        if (oldest.isPresent()) {
+            replay = null;
+            takenBack = LongStream.concat(takenBack.stream(), oldest.stream()).min();
+        }
+        return oldest.isPresent();
+    }
+
+    /** See {@link RuleProgress#takeUnsaved}. */
+    synchronized OptionalLong takeUnsavedProgress() {
+        return hasFollowed ? progress.takeUnsaved(Math.min(judging, inbox.oldestStart())) : OptionalLong.empty();
     }
 
     boolean isClosed() {
@@ -149,12 +215,14 @@ final class RuleRunner {
 
     private synchronized @Nullable Answer begin(@Nullable Answer peeked) {
         isWoken = false;
+        judging = peeked == null ? Long.MAX_VALUE : peeked.window().start();
         return peeked == null ? null : inbox.take(peeked);
     }
 
     private synchronized void end() {
         isScheduled = false;
         hasRun = true;
+        judging = Long.MAX_VALUE;
         schedule();
     }
 
@@ -162,10 +230,13 @@ final class RuleRunner {
         RuleState current = state != null ? state : load();
         RuleEvaluationContext hub = parts.hub().get();
         current.setReturnedAt(hub.returnedAt());
+        takeTakenBack()
+                .ifPresent(start -> current.onTakenBack(start + query.windows().length()));
         if (answer != null) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
-            current.judge(
-                    answer, isCopy ? hub.ofCopiedFinal() : hub, parts.index().room());
+            RuleEvaluationContext context = isCopy ? hub.ofCopiedFinal() : hub;
+            current.judge(answer, context, parts.index().room());
+            noteIfLeftToTwin(answer, context);
         } else {
             current.fireDue(hub.time());
         }
@@ -176,7 +247,21 @@ final class RuleRunner {
         } else {
             // What holds an alert is on disk before anybody hears of it, so no crash lets an older window resolve it.
             savedFingerprint = stored.fingerprint();
-            parts.store().saveRule(owner, stored.toBytes(), () -> publish(current));
+            parts.store().saveRule(owner, stored.toBytes(), parts.outbox(), hub.format(), () -> publish(current));
+        }
+    }
+
+    private synchronized OptionalLong takeTakenBack() {
+        OptionalLong oldest = takenBack;
+        takenBack = OptionalLong.empty();
+        return oldest;
+    }
+
+    private synchronized void noteIfLeftToTwin(Answer answer, RuleEvaluationContext hub) {
+        if (answer.rows().count() > 0
+                && hub.hasMissed(answer.window(), query.windows().slide())
+                && hub.twinMayNotHaveJudged()) {
+            progress.onLeftToTwin(answer.window().start(), hub);
         }
     }
 

@@ -44,6 +44,11 @@ final class RuleState {
         }
     }
 
+    /** The windows from that end on are no longer left to the other hub. */
+    void onTakenBack(long end) {
+        alerts.values().forEach(alert -> alert.onTakenBack(end));
+    }
+
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. For want of room it loses no true one, but for a group's second or later row. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
         var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.windows().slide());

@@ -40,6 +40,7 @@ public enum StoreTable {
     // Alerts.
     ALERT_RULES('y'),
     ALERT_PAGES('Y'),
+    ALERT_PROGRESS('j'),
 
     // What the hub has heard of the sites and of the other hub.
     CLUSTER_TIME('C'),

@@ -1,5 +1,7 @@
 package skycube.hub.alerts;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.hub.alerts.MadeUpAnswer.WINDOW_MILLIS;
 import static skycube.hub.alerts.MadeUpAnswer.window;
@@ -106,6 +108,21 @@ class AlertingTest implements AnswerFeed {
 
         assertThat(followedFrom.getLast()).hasValue(30_000);
         assertThat(alertsAfterOldFinals(alerting)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPageThatWasResolvedButNotYetSentOutlastsAKillUnlessTheOtherHubWasThere(boolean wasTwinThere) {
+        var _ = startAt(100);
+        offer(followers.getLast(), window(3).asFinal().with("x"));
+        offer(followers.getLast(), window(4).asFinal());
+
+        twinPresentSince = wasTwinThere ? 0 : Long.MAX_VALUE;
+        Alerting restarted = startAt(110);
+
+        assertThat(restarted.outbox().next(0, clock))
+                .hasSize(wasTwinThere ? 0 : 1)
+                .allMatch(page -> page.endsAt() > 200_000);
     }
 
     @Test

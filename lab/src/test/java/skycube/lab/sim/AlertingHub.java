@@ -52,6 +52,7 @@ final class AlertingHub {
     private Alerting alerting;
     private int life = -1;
     private int disksLost;
+    private boolean areWorkersHeld;
 
     AlertingHub(World world, SimulatedHub machine, Witness witness, BooleanSupplier isAlertmanagerUp) {
         this(world, machine, HubAnswerFeed::new, witness, isAlertmanagerUp);
@@ -74,6 +75,15 @@ final class AlertingHub {
 
     List<RuleAlerts> alerts() {
         return life == machine.machine().life() ? alerting.current() : List.of();
+    }
+
+    /** The rules judge nothing, as on starved cores, while the hub goes on. */
+    void holdWorkers() {
+        areWorkersHeld = true;
+    }
+
+    void releaseWorkers() {
+        areWorkersHeld = false;
     }
 
     private void takeTurn() {
@@ -105,7 +115,8 @@ final class AlertingHub {
     private void runSoon(Runnable task) {
         int postedIn = life;
         timeline.after(1 + random.nextInt(50), () -> {
-            if (postedIn == machine.machine().life() && !machine.machine().isRunning()) {
+            if (postedIn == machine.machine().life()
+                    && (areWorkersHeld || !machine.machine().isRunning())) {
                 runSoon(task);
             } else if (postedIn == machine.machine().life()) {
                 task.run();
@@ -216,6 +227,11 @@ final class AlertingHub {
                             timeline.after(0, () -> witness.onOffered(name, answer));
                             follower.onAnswer(withRows(
                                     answer, new WitnessedRows(answer.rows(), () -> witness.onRead(name, answer))));
+                        }
+
+                        @Override
+                        public void onSettled(long before) {
+                            follower.onSettled(before);
                         }
 
                         @Override
