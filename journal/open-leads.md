@@ -6,8 +6,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | --- | --- |
 | sites | On saturated cores, a flood's sealed windows went 32 to 54 s without a revision, and one lacked its final after 115 s. [Deferred merging](merging-holds-up-reports.md) may have brought that |
 | sites | A new node with 256 MB was once not healthy within 120 s. A shipper with `--once` once did not end after a short pause of its site |
-| hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four windows were answered again after a 410 |
-| SQL | A question on the roll-up with `count(DISTINCT status)` and a FILTER on `ts` once got 410 |
+| hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four reads were answered after a 410 at the same hub, with right rows. A copy from the other hub or an emptied disk would rightly do that, but the run was not kept |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
 | Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
@@ -15,7 +14,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
 | console | The console cannot filter by a value with a NUL |
 
-**Fixes that no independent test has tried to break:** [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,
+**Fixes that no independent test has tried to break:** [finals-that-no-hub-judged](finals-that-no-hub-judged.md), [extreme-of-no-records](extreme-of-no-records.md), [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,
 [emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
 [query-takes-replaced-lookup](query-takes-replaced-lookup.md), [question-lacks-every-site](question-lacks-every-site.md), [finals-before-rules-start](finals-before-rules-start.md),
 [passed-over-hub-starves](passed-over-hub-starves.md), [names-with-two-meanings](names-with-two-meanings.md), [emptied-row-silences-rule](emptied-row-silences-rule.md),
