@@ -1,5 +1,6 @@
 package skycube.outer;
 
+import skycube.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +39,15 @@ class AgainstDuckDbTest {
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 6));
+    }
+
+    @Test
+    @KnownBug(value = "in a subquery, a lambda's parameter hides a column in any case", failsWith = "lambda D: D || d")
+    void aLambdaInASubqueryMeansWhatItDoesInDuckDb() throws Exception {
+        String sql = "SELECT (SELECT list_transform([r.d || '!'], lambda D: D || d)[1]), count(*)"
+                + " FROM (SELECT path || 'u' AS d FROM requests) r GROUP BY 1";
+
+        new Oracle(300, 1).check(sql, sql);
     }
 
     @ParameterizedTest

@@ -238,6 +238,12 @@ SELECT list_transform(['x'], path -> path || r.path)[1], count(*) FROM requests 
 -- A name is not spelled just as a lambda's parameter is. It is a column in SELECT and HAVING, and the parameter in WHERE and ON.
 SELECT list_transform(['x'], lambda Domain: domain || r.domain)[1], count(*) FROM requests r GROUP BY 1
 SELECT list_transform([path], Domain -> domain || Domain)[1], count(*) FROM requests GROUP BY 1
+SELECT count(*) FROM requests WHERE [domain FOR domain IN string_split(domain, '.') IF domain <> ''][1] = 'b'
+SELECT [domain FOR domain IN string_split(domain, '.') IF domain <> ''][1], count(*) FROM requests GROUP BY 1
+SELECT [part FOR part IN string_split(domain, '.') IF part <> ''][1], count(*) FROM requests GROUP BY 1
+SELECT domain, count(*) FROM requests GROUP BY 1 HAVING [domain FOR domain IN ['x'] IF domain <> ''][1] <> 'x'
+SELECT count(*) FROM requests WHERE list_transform([domain || 'x'], domain -> {'a': domain})[1].a LIKE '%x'
+SELECT list_transform([domain || 'x'], domain -> {'a': domain, 'domain': domain})[1]::VARCHAR, count(*) FROM requests GROUP BY 1
 SELECT max([domain FOR Domain IN [path]][1]) FROM requests
 SELECT list_transform([domain], Other -> other || OTHER)[1], count(*) FROM requests GROUP BY 1
 SELECT list_transform([d], Domain -> domain || 'x')[1], count(*) FROM (SELECT 'y' || domain AS d FROM requests) GROUP BY 1

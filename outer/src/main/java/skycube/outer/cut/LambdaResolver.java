@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.with;
 import static skycube.outer.tree.Trees.childrenOf;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * expressions between clauses. So each parameter is left spelled in a way that means the same in all of them.
  *
  * @param outside resolves a name that is no parameter, or a subquery
- * @param meansColumn decides on a reference that begins with a parameter's name, but is not just that name in the same case
+ * @param meansColumn decides on a reference that begins with a parameter's name, but is not just that name in the same case and without an alias
  */
 record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> meansColumn) {
     /** In any other function's arguments, an arrow extracts from JSON. */
@@ -58,16 +59,19 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
                         node,
                         child -> is(child, "LAMBDA") ? resolveLambda(child, parameters) : resolve(child, parameters));
             }
-            if (is(node, "COLUMN_REF") && meansParameter(namesOf(node), parameters)) {
+            if (is(node, "COLUMN_REF") && meansParameter(node, parameters)) {
                 return renamed(node);
             }
             return is(node, "COLUMN_REF") || is(node, "SELECT_NODE") ? outside.apply(node) : null;
         });
     }
 
-    private boolean meansParameter(List<String> names, List<String> parameters) {
-        return (names.size() == 1 && parameters.contains(names.getFirst()))
-                || (parameters.stream().anyMatch(names.getFirst()::equalsIgnoreCase) && !meansColumn.test(names));
+    /** DuckDB's first look goes by the alias if there is one, as a field of a struct and the result of a comprehension with IF have. */
+    private boolean meansParameter(JsonNode reference, List<String> parameters) {
+        List<String> names = namesOf(reference);
+        boolean isPlain = names.size() == 1
+                && parameters.contains(aliasOf(reference).isEmpty() ? names.getFirst() : aliasOf(reference));
+        return parameters.stream().anyMatch(names.getFirst()::equalsIgnoreCase) && (isPlain || !meansColumn.test(names));
     }
 
     /** Each parameter is renamed, and gets its name back if nothing could be mistaken for it. */
@@ -77,7 +81,7 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
         JsonNode resolved =
                 with(with(lambda, "lhs", head), "expr", resolve(lambda.get("expr"), Lists.concat(enclosing, own)));
         for (String name : own) {
-            if (!contains(resolved, node -> clashes(namesOf(node), name))) {
+            if (!contains(resolved, node -> clashes(node, name))) {
                 resolved = rewrite(
                         resolved,
                         node -> namesOf(node).equals(List.of(newNameOf(name))) ? withFirstName(node, name) : null);
@@ -86,11 +90,12 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
         return resolved;
     }
 
-    /** A site names its columns without their table. A parameter would hide one, and one would hide the fields of a parameter. */
-    private static boolean clashes(List<String> names, String parameter) {
+    /** A site names its columns without their table. A parameter would hide one, and one would hide a parameter that has a field or an alias. */
+    private static boolean clashes(JsonNode node, String parameter) {
+        List<String> names = namesOf(node);
         return names.size() > 1
-                && (names.getLast().equalsIgnoreCase(parameter)
-                        || names.getFirst().equals(newNameOf(parameter)));
+                ? names.getLast().equalsIgnoreCase(parameter) || names.getFirst().equals(newNameOf(parameter))
+                : names.equals(List.of(newNameOf(parameter))) && !aliasOf(node).isEmpty();
     }
 
     private static JsonNode renamed(JsonNode reference) {
