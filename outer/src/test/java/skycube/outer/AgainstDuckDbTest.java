@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import skycube.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 import skycube.testing.RandomSelect;
 
 /** Every exact answer is DuckDB's over the records, and every bound holds. {@code -Dseeds=N} runs more random queries. */

@@ -1,7 +1,5 @@
 package skycube.hub.alerts;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.hub.alerts.MadeUpAnswer.WINDOW_MILLIS;
 import static skycube.hub.alerts.MadeUpAnswer.window;
@@ -16,6 +14,8 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;

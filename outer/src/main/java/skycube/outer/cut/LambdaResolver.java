@@ -1,8 +1,8 @@
 package skycube.outer.cut;
 
-import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.NodeFactory.columnRef;
 import static skycube.outer.tree.NodeFactory.with;
+import static skycube.outer.tree.Trees.aliasOf;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.contains;
 import static skycube.outer.tree.Trees.functionOf;
@@ -71,7 +71,8 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
         List<String> names = namesOf(reference);
         boolean isPlain = names.size() == 1
                 && parameters.contains(aliasOf(reference).isEmpty() ? names.getFirst() : aliasOf(reference));
-        return parameters.stream().anyMatch(names.getFirst()::equalsIgnoreCase) && (isPlain || !meansColumn.test(names));
+        return parameters.stream().anyMatch(names.getFirst()::equalsIgnoreCase)
+                && (isPlain || !meansColumn.test(names));
     }
 
     /** Each parameter is renamed, and gets its name back if nothing could be mistaken for it. */
@@ -94,7 +95,8 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
     private static boolean clashes(JsonNode node, String parameter) {
         List<String> names = namesOf(node);
         return names.size() > 1
-                ? names.getLast().equalsIgnoreCase(parameter) || names.getFirst().equals(newNameOf(parameter))
+                ? names.getLast().equalsIgnoreCase(parameter)
+                        || names.getFirst().equals(newNameOf(parameter))
                 : names.equals(List.of(newNameOf(parameter))) && !aliasOf(node).isEmpty();
     }
 
