@@ -86,12 +86,12 @@ These ran on four builds in turn, from 3513fab6 to 4b3dda8d. None gave a wrong a
 | 9102528 | `after` a final that both hubs had lost, with a site away. This goes by its faults and its message | [open](../docs/known-issues.md) |
 
 Each of the first five passed on its own build, or on 3513fab6 where it failed alike, once just those classes were changed.
-An independent review then refused two of those changes, which are undone. So 9103748 and 9104110 fail again, and 9104908, of 500 further seeds, may too.
+An independent review then refused two of those changes, and narrower ones took their place. With those 9101432, 9103748 and 9104110 pass, and so does 9104908, which failed like 9103748 among 500 further seeds.
 
-| the change | what it let pass | what would be right |
+| the change | what it let pass | what the judge does now |
 | --- | --- | --- |
-| No query is owed if both hubs have lost their disks | An emptied hub that met the other and did not regain the query | Owe none only if they never met between the losses |
-| An old answer need not name a missing site | A hub that goes on serving an unchanged answer | Excuse only answers of the hub's earlier process |
+| No query is owed if both hubs have lost their disks | An emptied hub that met the other and did not regain the query | It owes none only if they never met between the losses |
+| An old answer need not name a missing site | A hub that goes on serving an unchanged answer | It excuses only an answer of the hub's earlier process, while answers by region are withheld |
 
 Of the 70 older seeds, six failed on 4b3dda8d, all with that wait for `after`: 200984, 3003827, 4001190, 5100624, 8002717 and 8007535. The fix for 4001531 [was undone](write-off-gives-up-too-much.md) later.
 

@@ -20,13 +20,16 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
     /** For the last bytes before a cut to arrive, and for a stream to be fed. */
     private static final long SLACK_MILLIS = 2_000;
 
-    /** @param latest the newest answer as of {@code now}, or later */
-    void check(Span window, @Nullable FullyReadAnswer latest, long now) {
+    /**
+     * @param latest the newest answer as of {@code now}, or later
+     * @param isOfEarlierProcess whether the hub has given no answer for that window since it last started
+     */
+    void check(Span window, @Nullable FullyReadAnswer latest, boolean isOfEarlierProcess, long now) {
         try {
             watched.sitesOwing(window, hub).forEach(site -> {
                 checkFresh(window, latest, site, now);
                 if (latest != null) {
-                    checkMissing(latest, site, now);
+                    checkMissing(latest, isOfEarlierProcess, site, now);
                 }
             });
             checkCalm(window, latest, now);
@@ -93,15 +96,18 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                                 watched.query().question());
     }
 
-    private void checkMissing(FullyReadAnswer latest, int site, long now) {
+    private void checkMissing(FullyReadAnswer latest, boolean isOfEarlierProcess, int site, long now) {
         long start = latest.answer().window().start();
         if (latest.answer().missing().contains(name(site))) {
             boolean healthy = watched.acknowledgedAt() + FRESH_MILLIS <= start
                     && excuses().isHealthy(site, start - AFTERMATH_MILLIS, now);
             Promise.COVERAGE_IS_HONEST.require(!healthy, "%s is healthy, but missing", name(site));
         } else if (!latest.isComplete(name(site))) {
+            long from = now - MISSING_MILLIS - SLACK_MILLIS;
+            // A hub that must withhold answers by region cannot correct the one that it gave before its reboot.
+            boolean isWithheld = isOfEarlierProcess && watched.awaitsRegions(hub, from, now);
             // A request may wait, so the cut must have lasted until the reply.
-            boolean lost = excuses().isCutOff(site, hub, now - MISSING_MILLIS - SLACK_MILLIS, watched.now());
+            boolean lost = !isWithheld && excuses().isCutOff(site, hub, from, watched.now());
             Promise.COVERAGE_IS_HONEST.require(!lost, "%s has been cut off for 15 s, but is not missing", name(site));
         }
     }

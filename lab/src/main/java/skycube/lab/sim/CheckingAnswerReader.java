@@ -34,6 +34,9 @@ final class CheckingAnswerReader {
     /** The windows seen final in this life of the hub. */
     private final Set<Span> confirmed = new HashSet<>();
 
+    /** The windows for which this life of the hub has given any answer. */
+    private final Set<Span> answered = new HashSet<>();
+
     private int disksLost;
     /** The hub's life in which {@link #asked} and {@link #following} hold. */
     private int life = -1;
@@ -81,7 +84,7 @@ final class CheckingAnswerReader {
         }
         for (Span window : due) {
             if (serving == null || watched.query().streamed() || !asked.add(window)) {
-                deadlines.check(window, latest.get(window), now);
+                checkDeadlines(window, now);
             } else {
                 poll(serving, window, now);
             }
@@ -99,7 +102,12 @@ final class CheckingAnswerReader {
             following = false;
             asked.clear();
             confirmed.clear();
+            answered.clear();
         }
+    }
+
+    private void checkDeadlines(Span window, long now) {
+        deadlines.check(window, latest.get(window), !answered.contains(window), now);
     }
 
     private boolean isOwed(Span window) {
@@ -125,7 +133,7 @@ final class CheckingAnswerReader {
                                 if (lookup instanceof AnswerReply.Found(Answer answer)) {
                                     accept(answer, now);
                                 }
-                                deadlines.check(window, latest.get(window), now);
+                                checkDeadlines(window, now);
                             }
                         });
     }
@@ -143,6 +151,7 @@ final class CheckingAnswerReader {
     }
 
     private void accept(Answer answer, long askedAt) {
+        answered.add(answer.window());
         FullyReadAnswer earlier = latest.get(answer.window());
         if (earlier == null || earlier.answer() != answer) {
             FullyReadAnswer given = watched.check(answer, number, earlier);

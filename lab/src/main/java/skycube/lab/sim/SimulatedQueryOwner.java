@@ -37,8 +37,8 @@ final class SimulatedQueryOwner {
         STANDING,
         DELETING,
         DELETED,
-        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or the only hub that ever had it has lost
-         * its disk, and all sites that have it are written off. */
+        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or the hubs that had it have all lost
+         * their disks without meeting in between, and all sites that have it are written off. */
         FORFEIT
     }
 
@@ -56,7 +56,7 @@ final class SimulatedQueryOwner {
     private int tries;
     private int copiesLost;
 
-    /** For each hub that was seen to have the query, how many disks it had lost by the latest such time. */
+    /** For each hub that was seen to have the query, how many disks it had lost when it last had it, or met a hub that had. */
     private final Map<SimulatedHub, Integer> holders = new HashMap<>();
 
     SimulatedQueryOwner(Simulation simulation, String name, StandingQuery query) {
@@ -141,13 +141,22 @@ final class SimulatedQueryOwner {
         world.hubs().stream()
                 .filter(hub -> hub.serving().filter(this::isKnownAt).isPresent())
                 .forEach(hub -> holders.put(hub, hub.disksLost()));
+        boolean areMeeting = world.hubs().stream().allMatch(hub -> hub.serving().isPresent() && hub.hearsOtherHub());
+        if (areMeeting && !haveHoldersLostDisks()) {
+            // An emptied hub must regain the query now, so its earlier loss excuses nothing any more.
+            holders.replaceAll((hub, _) -> hub.disksLost());
+        }
     }
 
-    /** A query is promised to be on two machines, and not to outlast them both. A deletion is not excused in this way. */
+    private boolean haveHoldersLostDisks() {
+        return holders.entrySet().stream().allMatch(held -> held.getKey().disksLost() > held.getValue());
+    }
+
+    /** A query is promised to be on two machines, and not to outlast all that have it. A deletion is not excused in this way. */
     private boolean hasLostEveryCopy() {
         return stage == Stage.STANDING
-                && holders.size() == 1
-                && holders.entrySet().stream().allMatch(held -> held.getKey().disksLost() > held.getValue())
+                && !holders.isEmpty()
+                && haveHoldersLostDisks()
                 && world.hubs().stream().allMatch(hub -> hub.serving().isPresent())
                 && isOnlyAtWrittenOffSites(lastChange());
     }
