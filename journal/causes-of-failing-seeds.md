@@ -93,6 +93,9 @@ An independent review then refused two of those changes, and narrower ones took 
 | No query is owed if both hubs have lost their disks | An emptied hub that met the other and did not regain the query | It owes none only if they never met between the losses |
 | An old answer need not name a missing site | A hub that goes on serving an unchanged answer | It excuses only an answer of the hub's earlier process, while answers by region are withheld |
 
+A second review accepted both, and asked for more, which was done. A hub that goes back to a copy with the query has not lost it, and at a meeting both hubs must have it.
+The wait for regions no longer excuses a stale answer that is served, nor a wait for a site that never joined. The loss and the wait that remain excused are known issues with tests.
+
 Of the 70 older seeds, six failed on 4b3dda8d, all with that wait for `after`: 200984, 3003827, 4001190, 5100624, 8002717 and 8007535. The fix for 4001531 [was undone](write-off-gives-up-too-much.md) later.
 
 The checker does not excuse that wait, since the 15 s are promised. An unmarked answer would take a final back, and a marked one needs a quorum. One way is left, and was not built: a final's revision

@@ -27,7 +27,7 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
     void check(Span window, @Nullable FullyReadAnswer latest, boolean isOfEarlierProcess, long now) {
         try {
             watched.sitesOwing(window, hub).forEach(site -> {
-                checkFresh(window, latest, site, now);
+                checkFresh(window, latest, isOfEarlierProcess, site, now);
                 if (latest != null) {
                     checkMissing(latest, isOfEarlierProcess, site, now);
                 }
@@ -67,13 +67,13 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                         + revision.answer().missing();
     }
 
-    private void checkFresh(Span window, @Nullable FullyReadAnswer latest, int site, long now) {
+    private void checkFresh(Span window, @Nullable FullyReadAnswer latest, boolean isOfEarlierProcess, int site, long now) {
         SiteReceiptHistory history = watched.simulation().histories().get(site);
         history.newest(window, now - FRESH_MILLIS).ifPresent(batch -> {
             boolean owed = batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
                     && window.start() + SLACK_MILLIS <= now
                     && excuses().mustReach(site, hub, batch.at(), now)
-                    && !watched.awaitsRegions(hub, batch.at(), now)
+                    && !(isOfEarlierProcess && watched.awaitsRegions(hub, batch.at(), now))
                     && !isMissingForVote(latest, site);
             Promise.ANSWERS_ARE_FRESH.require(
                     !owed || (latest != null && latest.through(name(site)) >= batch.position()),

@@ -18,6 +18,7 @@ import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.RegistrationResult;
+import skycube.hub.model.StoreTable;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
@@ -139,13 +140,19 @@ final class SimulatedQueryOwner {
 
     private void noteHolders() {
         world.hubs().stream()
-                .filter(hub -> hub.serving().filter(this::isKnownAt).isPresent())
+                .filter(hub -> hub.serving().filter(this::isKnownAt).isPresent() || isOnDiskOf(hub))
                 .forEach(hub -> holders.put(hub, hub.disksLost()));
         boolean areMeeting = world.hubs().stream().allMatch(hub -> hub.serving().isPresent() && hub.hearsOtherHub());
         if (areMeeting && !haveHoldersLostDisks()) {
-            // An emptied hub must regain the query now, so its earlier loss excuses nothing any more.
-            holders.replaceAll((hub, _) -> hub.disksLost());
+            // Both hubs must have the query now, so an earlier loss excuses nothing any more.
+            world.hubs().forEach(hub -> holders.put(hub, hub.disksLost()));
         }
+    }
+
+    /** A hub that has gone back to a copy with the query has not lost it. */
+    private boolean isOnDiskOf(SimulatedHub hub) {
+        return definition != null
+                && hub.disk().get(StoreTable.DEFINITIONS.key().fixed(definition.id()).toArray()) != null;
     }
 
     private boolean haveHoldersLostDisks() {

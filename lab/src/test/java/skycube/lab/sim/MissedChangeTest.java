@@ -222,6 +222,18 @@ class MissedChangeTest {
         assertThat(answer.isFinal()).as("the mark").isTrue();
     }
 
+    @Test
+    @KnownBug(value = "only a quorum can say which new regions were accepted", failsWith = "the answer by region")
+    void anAnswerByRegionIsGivenAfterThoseRebootsWhileMostSitesAreAway() {
+        hubs.stopSite(0);
+        hubs.stopSite(2);
+        List.of(EAST, WEST).forEach(hubs::reboot);
+        hubs.runUntil(120);
+
+        assertThat(hubs.read(WEST, "s1", 115)).isInstanceOf(AnswerReply.Found.class);
+        assertThat(hubs.read(WEST, "regions", 115)).as("the answer by region").isInstanceOf(AnswerReply.Found.class);
+    }
+
     private static TwoHubs moveOnlySiteWhileItIsAway() {
         var single = new TwoHubs(TestHooks.UNTOUCHED, 1);
         single.put(EAST, "old", "SELECT count(*) FILTER (WHERE region = 'r0') AS n FROM requests");

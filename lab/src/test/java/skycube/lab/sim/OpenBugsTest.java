@@ -94,6 +94,23 @@ class OpenBugsTest {
         assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
     }
 
+    @Test
+    @KnownBug(value = "all three machines that had the query are gone", failsWith = "the acknowledged query")
+    void andBothHubsIfTheyLoseTheirDisksTogether() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        List.of("s0", "s2").forEach(site -> hubs.separate(site, "east", "west"));
+        assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
+        hubs.run(5);
+
+        hubs.stopSite(1);
+        List.of(EAST, TwoHubs.WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
+        hubs.reconnect(EAST);
+        hubs.reconnect(TwoHubs.WEST);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(20), now));
+
+        assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
+    }
+
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
     @Test
     @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")
