@@ -21,6 +21,10 @@ Leaving the restored site out of the ballot's quorum was considered, and not bui
 **Cost.** After a hub's reboot, a restored site stays refused for as long as those other sites are away.
 
 **What remains.** With one or two sites, or with most sites restored together, no sound quorum exists. Nothing then proves when the lost history ended.
+The hub that did not reboot cannot prove it either. The other may have heard the old machines again just before its reboot, and needs nobody's consent to count them.
+To demand that consent would close the case, but a site that returns to its right folders would then wait for both hubs. That was not built.
+
+**On real processes,** with three sites and one away, `accept-loss` was refused three times and named that site. Once it was back the loss was accepted, and all eight answers were final and right.
 
 **Tests.** In `WindowsSparedByAWriteOffTest`, `aLossWaitsForTheSitesThatKnowWhichWindowsWereClaimed` and `alsoIfSuchASiteStillSeemsInReachWhenTheVoteBegins` failed without the fix.
 `anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore` has one site, and is expected to fail.

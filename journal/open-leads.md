@@ -10,7 +10,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
 | Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
-| tests | `RegionDoubtTracker` excuses that wait, which a second reader found looser. |
+| tests | `RegionDoubtTracker` goes partly by the hub's own word, and excuses `missing` during a vote that never ends |
 | hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
 | console | The console cannot filter by a value with a NUL |
 
@@ -24,5 +24,3 @@ and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link
 
 **What has had no hunt since ace37b75:** real collectors of OpenTelemetry, the systemd units, floods and thin links amid an upgrade, and kills amid a hub's compaction.
 
-**Written, but not taken in,** for lack of a run on real processes and a second reader: `accept-loss` waits for a sound quorum, which left clusters of one or two sites open;
-and two narrower excuses of the simulator's judges, with which seeds 9101432, 9103748, 9104110 and 9104908 passed.

@@ -14,5 +14,6 @@ The limit of five stays, and [the manual](../docs/fleet.md#finals-that-only-one-
 
 Seed 4001531 later failed again. The one site in reach had a wrong clock too, and its lagging seal fitted the hub's fast clock. Moving a date in the future back to the present mended that, and was undone:
 two slow clocks could then move a right date back, and a final could be made twice.
+The sites' first seals after the reboot would bound the date without any clock. That was considered and not built: a site that has gone back to a memory snapshot reports a lower seal, so it too trades a 410 for a second final.
 
 **Tests.** `WindowsSparedByAWriteOffTest`. Three of its tests failed without these fixes. `alsoIfTheSitesClocksWereTooWrongAtThatRebootToCorrectTheHubs` is expected to fail.

@@ -49,7 +49,9 @@ record AcknowledgedQuery(
         return query.question().usesRegion()
                 && simulation.regionDoubtsAt(hub).mayHaveMissedChange()
                 && IntStream.range(0, simulation.histories().size())
-                        .filter(site -> simulation.judge().isMember(simulation.histories().get(site).name()))
+                        .filter(site -> simulation
+                                .judge()
+                                .isMember(simulation.histories().get(site).name()))
                         .anyMatch(site -> !simulation.excuses().mustReach(site, hub, from, to));
     }
 

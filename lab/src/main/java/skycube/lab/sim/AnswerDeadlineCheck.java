@@ -67,7 +67,8 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                         + revision.answer().missing();
     }
 
-    private void checkFresh(Span window, @Nullable FullyReadAnswer latest, boolean isOfEarlierProcess, int site, long now) {
+    private void checkFresh(
+            Span window, @Nullable FullyReadAnswer latest, boolean isOfEarlierProcess, int site, long now) {
         SiteReceiptHistory history = watched.simulation().histories().get(site);
         history.newest(window, now - FRESH_MILLIS).ifPresent(batch -> {
             boolean owed = batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS

@@ -152,7 +152,12 @@ final class SimulatedQueryOwner {
     /** A hub that has gone back to a copy with the query has not lost it. */
     private boolean isOnDiskOf(SimulatedHub hub) {
         return definition != null
-                && hub.disk().get(StoreTable.DEFINITIONS.key().fixed(definition.id()).toArray()) != null;
+                && hub.disk()
+                                .get(StoreTable.DEFINITIONS
+                                        .key()
+                                        .fixed(definition.id())
+                                        .toArray())
+                        != null;
     }
 
     private boolean haveHoldersLostDisks() {
