@@ -18,6 +18,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {
@@ -365,6 +366,19 @@ class QueryNamesTest {
         hubs.reconnect(WEST);
 
         assertBothList("later " + SECOND);
+    }
+
+    @Test
+    @KnownBug(value = "only clocks can order the two requests", failsWith = "the queries after the 404")
+    void norOneThatItTookJustBeforeThe404() {
+        hideAndRemoveWest();
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(RegistrationResult.Registered.class);
+        assertThat(delete(EAST, "q")).isEqualTo(UNKNOWN);
+
+        addWestAgain();
+        hubs.reconnect(WEST);
+
+        assertThat(hubs.hub(EAST).queries()).as("the queries after the 404").isEmpty();
     }
 
     @Test
