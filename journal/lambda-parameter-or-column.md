@@ -21,10 +21,11 @@ Refusing such names would have suspended some too.
 
 **Test.** "A name is not spelled just as a lambda's parameter is" in `queries.sql`. Eleven of its first 20 statements failed before, two of them in DuckDB itself, and those were replaced.
 
-## What remains
+## The second round
 
 An independent test of this fix compared 1,289 answers with clashing names, and 34 differed.
 
 - **Mended:** `WHERE [path FOR path IN … IF …][1] = 'p0'` counted nothing. DuckDB spells the result of such a comprehension as a struct's field, and treats a name with an alias like one in another case.
   The rule now does too. Six more statements in `queries.sql` show it.
-- **Open, for lack of time:** within a subquery, DuckDB can take such a name for an outer column. It also takes one that is a table's alias for that table's row.
+- **Refused now:** in a correlated subquery, DuckDB can take such a name for an outer column, depending on the rest of the expression. It also takes one that is a table's alias for
+  that table's row. Both are 400, with the advice to rename the parameter. Test: `AgainstDuckDbTest.aParameterThatDuckDbMayTakeForARowOrAnOuterColumnIsRefused`.

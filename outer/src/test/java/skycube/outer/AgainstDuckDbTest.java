@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.sql.Row;
-import skycube.testing.KnownBug;
 import skycube.testing.RandomSelect;
 
 /** Every exact answer is DuckDB's over the records, and every bound holds. {@code -Dseeds=N} runs more random queries. */
@@ -41,13 +40,14 @@ class AgainstDuckDbTest {
         return IntStream.range(0, Integer.getInteger("seeds", 6));
     }
 
-    @Test
-    @KnownBug(value = "in a subquery, a lambda's parameter hides a column in any case", failsWith = "lambda D: D || d")
-    void aLambdaInASubqueryMeansWhatItDoesInDuckDb() throws Exception {
-        String sql = "SELECT (SELECT list_transform([r.d || '!'], lambda D: D || d)[1]), count(*)"
-                + " FROM (SELECT path || 'u' AS d FROM requests) r GROUP BY 1";
-
-        new Oracle(300, 1).check(sql, sql);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT list_transform([r.d || '!'], lambda D: D || d)[1]), count(*) FROM (SELECT path || 'u' AS d FROM requests) r GROUP BY 1",
+                "SELECT list_transform(['x'], R -> r::VARCHAR)[1], count(*) FROM (SELECT path FROM requests) r GROUP BY 1"
+            })
+    void aParameterThatDuckDbMayTakeForARowOrAnOuterColumnIsRefused(String sql) {
+        assertThatThrownBy(() -> Oracle.cut(sql)).hasMessageContaining("a name of its own");
     }
 
     @ParameterizedTest

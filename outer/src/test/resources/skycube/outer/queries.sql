@@ -254,7 +254,7 @@ SELECT count(*) AS n, list_transform([7], N -> n)[1] FROM requests
 SELECT count(*) FROM requests WHERE list_transform([domain || 'x'], Domain -> domain)[1] LIKE '%x'
 SELECT * FROM (SELECT domain, count(*) FROM requests GROUP BY 1) WHERE list_transform([domain || 'x'], Domain -> domain)[1] LIKE '%x'
 SELECT count(*) FROM requests JOIN (VALUES ('b.comx')) t(k) ON list_transform([domain || 'x'], Domain -> domain)[1] = k
-SELECT domain, (SELECT list_transform([r.domain], Domain -> domain || 'x')[1]), count(*) FROM requests r GROUP BY 1
+SELECT domain, (SELECT list_transform(['x'], Domain -> domain || 'x')[1]), count(*) FROM requests r GROUP BY 1
 SELECT domain, (SELECT list_transform(['x'], Domain -> domain)[1] FROM (VALUES ('own')) t(domain)), count(*) FROM requests GROUP BY 1
 SELECT count(*) FROM requests r WHERE list_transform([{'domain': 'x'}], r -> r.domain)[1] = 'b.com'
 SELECT count(*) FROM requests WHERE list_transform([{'x': domain}], domain -> domain.x)[1] = 'b.com'

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import skycube.outer.tree.UnsupportedQueryException;
 
 /**
  * Tells the parameters of an expression's lambdas from its other names. DuckDB's rule for that depends on the clause, and a cut moves
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  * @param outside resolves a name that is no parameter, or a subquery
  * @param meansColumn decides on a reference that begins with a parameter's name, but is not just that name in the same case and without an alias
  */
-record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> meansColumn) {
+record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<JsonNode> meansColumn) {
     /** In any other function's arguments, an arrow extracts from JSON. */
     private static final Pattern TAKES_LAMBDA = Pattern.compile("((list|array)_)?(transform|apply|filter|reduce)");
 
@@ -66,13 +67,47 @@ record LambdaResolver(UnaryOperator<JsonNode> outside, Predicate<List<String>> m
         });
     }
 
-    /** DuckDB's first look goes by the alias if there is one, as a field of a struct and the result of a comprehension with IF have. */
     private boolean meansParameter(JsonNode reference, List<String> parameters) {
+        return isNamedLike(reference, parameters) && (isPlain(reference, parameters) || !meansColumn.test(reference));
+    }
+
+    private static boolean isNamedLike(JsonNode node, List<String> parameters) {
+        return is(node, "COLUMN_REF")
+                && parameters.stream().anyMatch(namesOf(node).getFirst()::equalsIgnoreCase);
+    }
+
+    /** DuckDB's first look goes by the alias if there is one, as a field of a struct and the result of a comprehension with IF have. */
+    private static boolean isPlain(JsonNode reference, List<String> parameters) {
         List<String> names = namesOf(reference);
-        boolean isPlain = names.size() == 1
+        return names.size() == 1
                 && parameters.contains(aliasOf(reference).isEmpty() ? names.getFirst() : aliasOf(reference));
-        return parameters.stream().anyMatch(names.getFirst()::equalsIgnoreCase)
-                && (isPlain || !meansColumn.test(names));
+    }
+
+    /** In a correlated subquery, DuckDB's choice between a parameter and an outer column depends on the rest of the expression. */
+    static void refuseDoubtfulNames(JsonNode subquery, Predicate<JsonNode> isOuterColumn) {
+        var parameters = new ArrayList<String>();
+        visit(subquery, call -> {
+            if (takesLambda(call)) {
+                childrenOf(call).stream()
+                        .filter(argument -> is(argument, "LAMBDA"))
+                        .forEach(lambda -> parameters.addAll(parametersOf(lambda)));
+            }
+        });
+        Predicate<JsonNode> showsCorrelation =
+                node -> is(node, "COLUMN_REF") && !isNamedLike(node, parameters) && isOuterColumn.test(node);
+        if (!parameters.isEmpty() && contains(subquery, showsCorrelation)) {
+            visit(subquery, node -> {
+                if (isNamedLike(node, parameters) && !isPlain(node, parameters) && isOuterColumn.test(node)) {
+                    throw doubtfulName(node);
+                }
+            });
+        }
+    }
+
+    static UnsupportedQueryException doubtfulName(JsonNode reference) {
+        return new UnsupportedQueryException(
+                reference,
+                "DuckDB may take this name for a table's row or an outer column, and not for the lambda's parameter. Give the parameter a name of its own");
     }
 
     /** Each parameter is renamed, and gets its name back if nothing could be mistaken for it. */

@@ -88,10 +88,22 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
     }
 
     private JsonNode bind(JsonNode expression, List<Field> visible, List<Field> beforeParameters) {
-        Predicate<List<String>> meansColumn = names -> beforeParameters.stream()
-                        .anyMatch(field -> field.isCalled("", names.getFirst()))
-                || (names.size() > 1 && columns.stream().anyMatch(field -> field.isCalled(names.get(0), names.get(1))));
-        return syntax.counted(new LambdaResolver(node -> resolve(node, visible), meansColumn).resolve(expression));
+        return syntax.counted(
+                new LambdaResolver(node -> resolve(node, visible), node -> meansColumn(node, beforeParameters))
+                        .resolve(expression));
+    }
+
+    /** For a reference that could also be to a lambda's parameter. */
+    private boolean meansColumn(JsonNode reference, List<Field> beforeParameters) {
+        List<String> names = namesOf(reference);
+        if (beforeParameters.stream().anyMatch(field -> field.isCalled("", names.getFirst()))) {
+            return true;
+        }
+        if (names.size() == 1
+                && beforeParameters.stream().map(Field::table).anyMatch(names.getFirst()::equalsIgnoreCase)) {
+            throw LambdaResolver.doubtfulName(reference);
+        }
+        return names.size() > 1 && columns.stream().anyMatch(field -> field.isCalled(names.get(0), names.get(1)));
     }
 
     /** For what is computed from groups: an alias comes before a column that is not grouped by. */
@@ -195,6 +207,8 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
             if (is(node, "SELECT_NODE")) {
                 List<Field> unshadowed = visibleWithin(node, visible);
                 node.forEach(clause -> refuseOuterAggregate(clause, unshadowed));
+                LambdaResolver.refuseDoubtfulNames(
+                        node, name -> lookUp(namesOf(name), unshadowed).isPresent());
                 return with(
                         rewriteChildren(with(node, "from_table", noTable()), child -> resolve(child, unshadowed)),
                         "from_table",
