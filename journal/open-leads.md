@@ -9,9 +9,9 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four reads were answered after a 410 at the same hub, with right rows. A copy from the other hub or an emptied disk would rightly do that, but the run was not kept |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| Kafka | If retention removes a `#Fields` record that only reorders columns from a killed member's unsaved batch, [the rest of that batch is misread](kafka-deleted-fields.md). So are the first records of a new group that begins within such a file |
 | tests | `RegionDoubtTracker` goes partly by the hub's own word, and excuses `missing` during a vote that never ends |
 | hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
+| export | `--format parquet` exits with 2 and an error of DuckDB for a column named `Window_Start`, since the check for such names minds case |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [finals-that-no-hub-judged](finals-that-no-hub-judged.md), [extreme-of-no-records](extreme-of-no-records.md), [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,

@@ -24,6 +24,7 @@ import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
+import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -197,6 +198,22 @@ class PartitionFeedTest {
         sendNext(second, "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem");
         assertThat(new String(Zstd.decompress(sendNext(second, line).body()), UTF_8))
                 .contains("\"status\":200");
+    }
+
+    @Test
+    @KnownBug(value = "the rest of a predecessor's batch is read by the earlier header", failsWith = "misread")
+    void norAreThoseOfAPredecessorsBatch() throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        byte[] line = "2023-11-04\t17:00:00\t404\t200\ta.b\t/x".getBytes(UTF_8);
+        PartitionFeed first = resumed(Progress.at(0, "fra"));
+        sendNext(first, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem");
+        PartitionFeed second = resumed(first.progress().withBatchTo(6));
+        second.onDeletedBefore(5);
+        second.onFetched(List.of(new ConsumerRecord<>("edge", 0, 5, null, line)), new OffsetAndMetadata(6));
+
+        assertThat(new String(Zstd.decompress(commitAndSend(second).body()), UTF_8))
+                .as("misread")
+                .doesNotContain("\"status\":404");
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package skycube.shipper;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.KnownBug;
 
 /** The files to which a link led while the shipper was stopped are sent or asked about, and no other log's are sent. */
 class SymlinkTargetsTest extends TimedLogFixture {
@@ -234,6 +236,17 @@ class SymlinkTargetsTest extends TimedLogFixture {
         ship();
 
         assertAllSavedAndNoMore();
+    }
+
+    @Test
+    @KnownBug(
+            value = "a neighbour that was busy only while the log was idle stops the shipper",
+            failsWith = "may have been a link")
+    void norIsOneThatWasBusyOnlyWhileTheLogWasIdle() throws Exception {
+        serveOtherLog(log.resolveSibling("quiet-6.log"), 10, 4);
+        turnLinkThrough("6 7");
+
+        assertThatCode(this::ship).doesNotThrowAnyException();
     }
 
     @Test
