@@ -25,6 +25,9 @@ An independent test of that build found more. A link that went back to a new tar
 had led there. Only the link's own time shows that. Links behind links, and a folder link beside its targets, were not searched. A second instance's file with numbers between
 was sent, although it overlapped the old target's last lines. Each is now among the tests.
 
+A last test showed that `chown -R` passes for a change of the link, since it moves its ctime. That stays. By the time of modification, a link that was moved aside and put back
+would look unchanged, and the target between would be lost in silence.
+
 **Cost.** A neighbour in the same format that has never been busy at the same time as this log brings a question, where its name used to rule it out. So does a
 missed target that lacks a number which both ends share by chance. A start after a change lists the folder, and decompresses the archives in question up to twice.
 
