@@ -27,6 +27,12 @@ that hub is back, as at the other hub.
 
 **Tests.** `OwnAnswersAfterLossTest`, `SiteAnswersTest`, `RecordArchiveTest` and `FolderOriginTest`.
 
+## An archive that was made before the refusal
+
+An independent test of this fix restored a site while it reached no hub. The archive waited only for a refusal, so it covered the lost time, and had 1 of 101 records
+even after the right folders were back. It now leaves out all time that is unsettled. It goes on with later files, since an absent hub can keep a start unchecked for longer
+than records are kept. `RecordArchiveTest` has both cases. The cost is exit status 4 after a power cut until the hubs have checked the site.
+
 ## What remains
 
 Three empty folders that have reached no hub look like a new site. Spans that end before the log began are not `final` then. One that reaches into the log is, since

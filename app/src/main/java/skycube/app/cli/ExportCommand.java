@@ -92,6 +92,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
 
     private final AtomicLong rowCount = new AtomicLong();
     private boolean isAllSealed = true;
+    private boolean hasLeftOutUnsettledTime;
 
     @Override
     public Integer call() {
@@ -133,7 +134,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             try (var files = new ParquetFolder(folder, source.site)) {
                 archiveRecords(site, files);
             }
-            return isAllSealed;
+            return isAllSealed && !hasLeftOutUnsettledTime;
         }
         var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
         try (var files = new ParquetFolder(folder, finals.nameAndId())) {
@@ -173,14 +174,17 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    /** A file must never lack a record that the site books later, so it ends where the site has sealed. None is written of time that the right folders may bring back. */
+    /**
+     * A file must never lack a record that the site books later, so it ends where the site has sealed. Nor is one written while other
+     * folders may yet bring records of its time back. Later files do not wait for that.
+     */
     private long sealedRecords(FailoverClient site, Span span, Consumer<JsonNode> sink) {
         if (!isAllSealed) {
             return span.start();
         }
         FailoverClient.Reply reply = askForRecords(site, span.start(), span.end());
-        boolean mayGetRecordsBack = "refused".equals(dataLoss(reply));
-        isAllSealed &= !mayGetRecordsBack;
+        boolean mayGetRecordsBack = dataLoss(reply) instanceof String loss && !loss.equals("known");
+        hasLeftOutUnsettledTime |= mayGetRecordsBack;
         long end = mayGetRecordsBack ? span.start() : Math.clamp(sealedBefore(reply), span.start(), span.end());
         readRecords(reply, record -> {
             if (record.get("booked").asLong() < end) {

@@ -1,5 +1,7 @@
 package skycube.app.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +27,7 @@ class RecordArchiveTest {
     private Path folder = Path.of("");
 
     private final StringWriter remarks = new StringWriter();
-    private long lostFrom = Long.MAX_VALUE;
+    private String lossOfSecondMinute = "";
 
     @Test
     void aQuietMinuteIsNotAskedForAgainOnceItHasExpired() throws IOException {
@@ -44,15 +46,16 @@ class RecordArchiveTest {
         assertThat(remarks.toString()).contains("before 1970-01-01T00:01:05Z");
     }
 
-    @Test
-    void timeForWhichTheHubsRefuseTheSiteIsArchivedOnlyOnceThatIsSettled() throws IOException {
-        lostFrom = 130_000;
+    @ParameterizedTest
+    @ValueSource(strings = {"refused", "possible"})
+    void aMinuteThatTheRightFoldersMayBringBackIsArchivedOnlyOnceThatIsSettled(String loss) throws IOException {
+        lossOfSecondMinute = loss;
         assertThat(export(3, 0)).isEqualTo(CommandFailure.NOT_FINAL);
-        assertThat(parquetFiles()).doesNotContain("s.120000-180000.parquet");
+        assertThat(parquetFiles()).containsExactly("s.120000-180000.parquet");
 
-        lostFrom = Long.MAX_VALUE;
+        lossOfSecondMinute = "known";
         assertThat(export(3, 0)).isZero();
-        assertThat(parquetFiles()).contains("s.120000-180000.parquet");
+        assertThat(parquetFiles()).contains("s.60000-120000.parquet");
     }
 
     private String[] parquetFiles() {
@@ -90,8 +93,8 @@ class RecordArchiveTest {
                         .mapToObj(time -> "{\"booked\": " + time + "}\n")
                         .collect(Collectors.joining());
         call.getResponseHeaders().add("Skycube-Site", "s");
-        if (to > lostFrom) {
-            call.getResponseHeaders().add("Skycube-Data-Loss", "refused");
+        if (from == 60_000 && to > from && !lossOfSecondMinute.isEmpty()) {
+            call.getResponseHeaders().add("Skycube-Data-Loss", lossOfSecondMinute);
         }
         call.sendResponseHeaders(from < keptFrom ? 410 : 200, 0);
         call.getResponseBody().write(body.getBytes(UTF_8));
