@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.security.SecretsFolder;
 import skycube.lab.client.Clients;
@@ -21,7 +22,7 @@ import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.cluster.NodeProcess;
 
-/** Makes a sample for {@link StoredSamplesTest}, in about four minutes. It runs only when it is named: see CONTRIBUTING.md. */
+/** Makes a sample for {@link StoredSamplesTest}, in up to a quarter of an hour. It runs only when it is named: see CONTRIBUTING.md. */
 class SampleMaker {
     private static final long MINUTE = 60_000;
     private static final Map<String, String> QUERIES = new TreeMap<>(
@@ -38,8 +39,10 @@ class SampleMaker {
     private Clients clients;
 
     @Test
-    void make(@TempDir Path folder) throws Exception {
+    void make(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         var recorded = new ArrayList<Exchange.Recorded>();
+        // Some questions rest on retained totals, which a site lets go in steps of ten minutes. Making and testing share one step.
+        Thread.sleep(Math.max(0, Wait.next(10 * MINUTE) - System.currentTimeMillis()));
         try (var sample =
                 new SampleCluster(folder, NodeLaunchSettings.of(Path.of(System.getProperty("sample.build"))))) {
             sample.skycube("init", "--topology", Cluster.TOPOLOGY);
@@ -177,7 +180,7 @@ class SampleMaker {
 
     private Exchange.Reply succeed(Exchange exchange) throws Exception {
         Exchange.Reply reply = exchange.send(clients);
-        assertThat(reply.status()).as("%s: %s", exchange.path(), reply).isBetween(200, 204);
+        assertThat(reply.status()).as("%s: %s", exchange, reply).isBetween(200, 204);
         assertThat(reply.objects())
                 .as("%s", exchange)
                 .noneMatch(object ->
