@@ -600,3 +600,5 @@ Older entries use [older names of classes](class-names.md).
 - [site-leads-settled](site-leads-settled.md): four leads at the sites.
 - [stream-skips-withheld-final](stream-skips-withheld-final.md): a stream skipped a final that had been withheld for a moment.
 - [unreadable-newest-segment](unreadable-newest-segment.md): a node could not start on an unreadable head of its newest record file.
+- [extreme-of-no-records](extreme-of-no-records.md): a `min` or `max` over no records could not be read from the roll-up.
+- [finals-that-no-hub-judged](finals-that-no-hub-judged.md): incidents that no hub paged for.

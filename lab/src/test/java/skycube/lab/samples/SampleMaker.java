@@ -41,7 +41,8 @@ class SampleMaker {
     @Test
     void make(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         var recorded = new ArrayList<Exchange.Recorded>();
-        // Some questions rest on retained totals, which a site lets go in steps of ten minutes. Making and testing share one step.
+        // Some questions rest on retained totals, which a site lets go in steps of ten minutes. Making and testing
+        // share one step.
         Thread.sleep(Math.max(0, Wait.next(10 * MINUTE) - System.currentTimeMillis()));
         try (var sample =
                 new SampleCluster(folder, NodeLaunchSettings.of(Path.of(System.getProperty("sample.build"))))) {
