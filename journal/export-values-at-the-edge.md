@@ -10,3 +10,8 @@
 A spreadsheet that splits at semicolons alone misreads the whole file, and no quoting helps there.
 
 **Tests.** `ParquetFileTest` and `RowPrinterTest.textWithASemicolonOrATabStaysOneCell`.
+
+## A column named `Window_Start`
+
+A later independent test got DuckDB's "Duplicate struct entry name" from a Parquet export, which adds `window_start`. The export's own check minded case, and DuckDB does not.
+The file now refuses such a pair by name, and CSV takes it as before. Test: `ParquetFileTest`.

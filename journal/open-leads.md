@@ -11,7 +11,12 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
 | tests | `RegionDoubtTracker` goes partly by the hub's own word, and excuses `missing` during a vote that never ends |
 | hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
-| export | `--format parquet` exits with 2 and an error of DuckDB for a column named `Window_Start`, since the check for such names minds case |
+| sites | After a one-way cut and a power cut of both hubs, on starved cores, a site sent about 30 kB a minute for two minutes, with 1 MB of backlog and a free link. A lighter run did not show it |
+| hubs | On starved cores, a hub stayed 503 for over 120 s in three runs, twice while it copied finals |
+| sites | If each node's copy of a record file is damaged at another place, the site needs `accept-data-loss`. The repair copies only whole files |
+| sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
+| hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
+| port | `::pg_catalog.time` and `::"pg_catalog"."numeric"` give errors that do not name the cause |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [finals-that-no-hub-judged](finals-that-no-hub-judged.md), [extreme-of-no-records](extreme-of-no-records.md), [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,

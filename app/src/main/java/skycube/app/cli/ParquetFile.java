@@ -13,8 +13,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 import skycube.cube.FileOperations;
 
@@ -82,6 +84,7 @@ final class ParquetFile implements Closeable {
     /** The file appears whole or not at all. It must have rows, since nothing else tells its columns. */
     void publishAs(Path file) throws IOException {
         rows.close();
+        requireDistinctNames();
         convert();
         FileOperations.sync(parquetDraft);
         Files.move(parquetDraft, file, StandardCopyOption.ATOMIC_MOVE);
@@ -92,6 +95,18 @@ final class ParquetFile implements Closeable {
         try (rows) {
             Files.deleteIfExists(rowsDraft);
             Files.deleteIfExists(parquetDraft);
+        }
+    }
+
+    private void requireDistinctNames() {
+        var seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (String name : types.keySet()) {
+            if (!seen.add(name)) {
+                throw new CommandFailure(
+                        CommandFailure.REFUSED,
+                        "a Parquet file cannot have both the columns %s and %s, which differ only in case. Export as CSV, or use another alias"
+                                .formatted(seen.floor(name), name));
+            }
         }
     }
 

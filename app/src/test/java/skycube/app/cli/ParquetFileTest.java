@@ -1,12 +1,14 @@
 package skycube.app.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +39,16 @@ class ParquetFileTest {
                 assertThat(row.getString(1)).isEqualTo(type);
                 assertThat(row.getString(2)).isEqualTo("7 " + integer);
             }
+        }
+    }
+
+    @Test
+    void columnsThatDifferOnlyInCaseAreRefusedByName(@TempDir Path folder) throws IOException {
+        try (var file = new ParquetFile(folder, "q")) {
+            file.add(Json.object().put("window_start", 1).put("Window_Start", 2));
+
+            assertThatThrownBy(() -> file.publishAs(folder.resolve("q.parquet")))
+                    .hasMessageContaining("both the columns window_start and Window_Start");
         }
     }
 }
