@@ -41,6 +41,11 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
     }
 
     @Override
+    public long twinHeardAt() {
+        return hub.peerPresence().heardAt();
+    }
+
+    @Override
     public boolean isServing(Now now) {
         hub.noticePause(now);
         return hub.waitingFor().isEmpty();

@@ -283,6 +283,19 @@ public final class AlertOutbox {
         });
     }
 
+    /** An alert is stored before its page is. Those of the stored alerts that fire and have no page get one that is only due for renewal. */
+    synchronized void restoreUnsaved(String owner, List<Alert> stored) {
+        for (Alert alert : stored) {
+            if (alert.state() == Alert.State.FIRING && !firedAlerts.containsKey(alert.labels())) {
+                var firedAlert = new FiredAlert(owner, alert);
+                firedAlerts.put(alert.labels(), firedAlert);
+                byOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(firedAlert);
+                unsaved.add(owner);
+                receivers.forEach(receiver -> receiver.onRestored(firedAlert, PageDelivery.NONE));
+            }
+        }
+    }
+
     /** Sends the pages that the process before this one had no time to send, unless the other hub was there to page. */
     synchronized void sendRestoredNews(boolean hasTwinPaged, Now now) {
         for (FiredAlert firedAlert : restoredNews) {

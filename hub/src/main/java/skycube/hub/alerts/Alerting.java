@@ -227,8 +227,10 @@ public final class Alerting {
 
     private void takeBackFromTwin() {
         RuleEvaluationContext hub = parts.hub().get();
+        long twinHeardAt = view.later(feed.twinHeardAt()).time();
         for (RuleRunner runner : runners.values()) {
-            if (runner.takeBackFromTwin(hub) && subscriptions.get(runner) instanceof Subscription subscription) {
+            if (runner.takeBackFromTwin(hub, twinHeardAt)
+                    && subscriptions.get(runner) instanceof Subscription subscription) {
                 subscription.onEnd();
             }
         }

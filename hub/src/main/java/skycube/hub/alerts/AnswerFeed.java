@@ -27,6 +27,9 @@ public interface AnswerFeed {
      */
     long twinPresentSince();
 
+    /** The elapsed time at which the other hub was last heard. */
+    long twinHeardAt();
+
     /** While it is false, none of the following may be asked. */
     boolean isServing(Now now);
 

@@ -8,8 +8,11 @@ import java.util.TreeMap;
  * just left to the other hub. Windows are known by their starts. The caller guards it.
  */
 final class RuleProgress {
-    /** The other hub judges a window within 15 s, and its silence is noticed within 20 s more. */
+    /** By then the other hub has judged a window, or its silence has been noticed. */
     static final long HANDOVER_MILLIS = 35_000;
+
+    /** A hub that is still heard this long after it was left a window has judged it, so a rolling restart takes back nothing older. */
+    private static final long JUDGED_WITHIN_MILLIS = 10_000;
 
     /** By window, when it was left to the other hub. */
     private final TreeMap<Long, Long> leftAt = new TreeMap<>();
@@ -48,11 +51,15 @@ final class RuleProgress {
     }
 
     /** If the other hub has gone since it was last left some windows, the oldest of those. The replay goes back to it. */
-    OptionalLong takeBack(RuleEvaluationContext hub) {
+    OptionalLong takeBack(RuleEvaluationContext hub, long twinHeardAt) {
         boolean hasGone = twinPresentSince != Long.MAX_VALUE && twinPresentSince != hub.twinPresentSince();
         twinPresentSince = hub.twinPresentSince();
         if (!hasGone || leftAt.isEmpty()) {
-            leftAt.values().removeIf(time -> time + HANDOVER_MILLIS < hub.time());
+            boolean isJudging = twinPresentSince != Long.MAX_VALUE;
+            leftAt.values()
+                    .removeIf(time -> isJudging
+                            ? Math.max(time, twinPresentSince) + JUDGED_WITHIN_MILLIS < twinHeardAt
+                            : time + HANDOVER_MILLIS < hub.time());
             return OptionalLong.empty();
         }
         long oldest = leftAt.firstKey();

@@ -145,8 +145,8 @@ final class RuleRunner {
     }
 
     /** Whether the other hub has gone just after this one left it some windows. If so, the rule must follow its query anew. */
-    synchronized boolean takeBackFromTwin(RuleEvaluationContext hub) {
-        OptionalLong oldest = progress.takeBack(hub);
+    synchronized boolean takeBackFromTwin(RuleEvaluationContext hub, long twinHeardAt) {
+        OptionalLong oldest = progress.takeBack(hub, twinHeardAt);
         if (oldest.isPresent()) {
             replay = null;
             takenBack = LongStream.concat(takenBack.stream(), oldest.stream()).min();
@@ -285,6 +285,9 @@ final class RuleRunner {
                 .map(stored -> new RuleState(compiled, stored))
                 .orElseGet(() -> new RuleState(compiled));
         savedFingerprint = state.toStored().fingerprint();
+        if (parts.hub().get().hasTwinCaughtUp()) {
+            parts.outbox().restoreUnsaved(owner, state.alerts());
+        }
         return state;
     }
 

@@ -13,6 +13,7 @@ import skycube.wire.Session;
 public final class AlertingUptimeExchange {
     private long own = Long.MAX_VALUE;
     private long told = Long.MAX_VALUE;
+    private long heardAt = Now.LONG_AGO;
     private volatile long peers = Long.MAX_VALUE;
 
     public void setOwn(long since) {
@@ -22,6 +23,11 @@ public final class AlertingUptimeExchange {
     /** What the other hub has said in the present session. Any thread may ask. */
     public long peers() {
         return peers;
+    }
+
+    /** The elapsed time at which the other hub was last heard. */
+    public long heardAt() {
+        return heardAt;
     }
 
     void onMessage(PeerMessage.PresentSince message) {
@@ -34,6 +40,7 @@ public final class AlertingUptimeExchange {
     }
 
     void poll(@Nullable Session session, Now now) {
+        heardAt = session == null ? heardAt : now.elapsed() - session.silentMillis(now);
         if (session != null && told != own) {
             told = own;
             session.send(new PeerMessage.PresentSince(own), now);

@@ -126,6 +126,15 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
+    void anAlertThatWasStoredWithoutItsPageIsNoNewsIfTheOtherHubWasThere() {
+        twinPresentSince = 0;
+        var _ = startAt(1);
+        offer(followers.getLast(), window(0).with("x"));
+
+        assertThat(startAt(100).outbox().next(0, clock)).isEmpty();
+    }
+
+    @Test
     void aWaitRunsOnThroughTheFinalsThatWereMadeDuringARestart() {
         queries.put("errors", ruleThatWaits(45_000));
         var _ = startAt(1);
@@ -216,6 +225,11 @@ class AlertingTest implements AnswerFeed {
     @Override
     public long twinPresentSince() {
         return twinPresentSince;
+    }
+
+    @Override
+    public long twinHeardAt() {
+        return clock.elapsed();
     }
 
     @Override

@@ -181,6 +181,11 @@ final class AlertingHub {
         }
 
         @Override
+        public long twinHeardAt() {
+            return real.twinHeardAt();
+        }
+
+        @Override
         public boolean isServing(Now now) {
             return real.isServing(now);
         }

@@ -17,8 +17,11 @@ import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
 import skycube.wire.AlertRule;
 
-/** The only traffic, and so the only incident, is at s0 from second 40 to second 50. No hub hears of it at the time. */
+/** The only traffic, and so the only incident, is at s0 for one window. */
 class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
+    /** It comes first, since the hubs begin to run as they are made. */
+    private int incident = 40;
+
     private final TwoHubs hubs = new TwoHubs(this);
     private final List<AlertingHub> alerting = new ArrayList<>();
     private final List<AlertmanagerNotice> pages = new ArrayList<>();
@@ -81,6 +84,26 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
+    void aRollingRestartRepeatsNoPageThatTheOtherHubHasSent() {
+        incident = 60;
+        hubs.separate("s1", "east", "west");
+        hubs.machine(EAST).kill();
+        hubs.runUntil(180);
+        assertThat(pages.getLast().endsAt()).isLessThan(TwoHubs.at(180));
+        pages.clear();
+        hubs.machine(EAST).start();
+        hubs.awaitServing(EAST);
+        hubs.run(8);
+        hubs.join("s1", "east", "west");
+        hubs.run(22);
+
+        hubs.machine(WEST).kill();
+        hubs.run(30);
+
+        assertThat(pages).isEmpty();
+    }
+
+    @Test
     void aHubThatHasJudgedAFinalDoesNotPageForItAgainAfterARestart() {
         killBothUntil(100);
         hubs.machine(EAST).start();
@@ -111,7 +134,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
 
     @Override
     public boolean isIdle(String site, long time) {
-        return !site.equals("s0") || time < TwoHubs.at(41) || time >= TwoHubs.at(49);
+        return !site.equals("s0") || time < TwoHubs.at(incident + 1) || time >= TwoHubs.at(incident + 9);
     }
 
     @Override
