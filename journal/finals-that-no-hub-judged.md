@@ -14,7 +14,7 @@
 - A hub could page for every window to which a returning site adds. It would then repeat the other sites' old incidents after one outage and one restart, which is the commoner case.
 
 **A second independent test** found repeated pages. The first version took back all that was left in the 35 s before the other hub was seen gone, so a plain rolling restart repeated 8 of 74 pages.
-It now counts from when that hub was last heard. And a hub that was stopped within a second of a page had stored the alert but not the page, and sent it as news at its return. That is now
+It now counts from when that hub was last heard, and the same restart, with 16 s between the hubs, repeated 2 of 78. And a hub that was stopped within a second of a page had stored the alert but not the page, and sent it as news at its return. That is now
 only renewed, if the other hub was there. Tests: `UnjudgedFinalsTest.aRollingRestartRepeatsNoPageThatTheOtherHubHasSent` and `AlertingTest.anAlertThatWasStoredWithoutItsPageIsNoNewsIfTheOtherHubWasThere`.
 
 **Cost.** A hub with rules syncs once more in each second in which one of them passes a window. If the other hub goes within 10 s of this one's catching up, an incident
