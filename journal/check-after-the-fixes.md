@@ -25,4 +25,11 @@ All ran on one crowded machine of 32 cores, beside other tests.
 | Recorded histories, with [the approved checker](history-checks.md) | 3513fab6 | No lost record and no wrong value. `write-off` 7702 failed only on slow replies. So did `storm` 9102 and `calm` 8101, which also had marks about 3 s late. That `calm` had a wide top list and a missing site too. The load was far above the cores |
 | `calm` 8102, on two cores of its own | 81d1fbaf | passes |
 | `lab/check/run thresholds`, on four cores | f172e8bb, 81d1fbaf | Seed 81411 passed, at a load of 39. At loads of 79 to 123, 81412 lacked `final` four times as a hub was killed, 82423 missed refreshes, and 81413, 82421 and 82422 named a healthy site as missing. A node then took up to 30 s to restart. It has yet to run on an idle machine |
+| The whole suite, in CI, on a machine that took 44 minutes | 825642db | [a test in a browser never got its click through](click-meets-replaced-heading.md) |
+| Fourteen recorded histories on new seeds, shortened, and five scenarios of the tester's own | 825642db | No lost record and no wrong value. `hubs`, `regions` and `links` passed. The others failed on time limits, wide bounds, late marks or availability, as did `calm`: the cores were saturated, and the host took a fifth to a third of their time. `outage`, `flood` and the three of clocks did not run |
+| Six scenarios of `lab/check`, seed 94001, at loads of over 100 | 825642db | `arrears`, `flooded`, `marathon`, `partitions` and `thresholds` failed on time limits, wide bounds, late marks or replies that did not come. `years` also failed because the check took the records that a retiring site rejects for saved. It now expects that |
+| `lab/check/run features`, likewise | f1689d91 | 6 of 26,404 answers lacked `final` |
+| An upgrade from ace37b75 amid a flood and a link of 9 kB/s, sites first | 825642db | All 5,016 answers that were checked agree with DuckDB. With the hubs first, no answer fell and no finals differed, but the tester's own log lacked a batch, so the comparison failed |
+| The whole suite, at a load of about 100 | b9e549fd | `RealSourcesTest` expected a reason without the quotes that a fix had added |
+| The outside scripts of the bugs known at ace37b75 | f1689d91 | 80 of 83 pass. `lookup-cleared-under-query` and `write-off-mixes-reads` failed in their set-up on saturated cores, and pass at 1df578b9. `low-traffic-rule-pages-falsely` ended as in its own race |
 | [The time limits](time-limit-runs.md) and [the simulator](causes-of-failing-seeds.md#seeds-9100001-to-9104500) | | have entries of their own |

@@ -19,13 +19,10 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | port | `::pg_catalog.time` and `::"pg_catalog"."numeric"` give errors that do not name the cause |
 | console | The console cannot filter by a value with a NUL |
 
-**Fixes that no independent test has tried to break:** [finals-that-no-hub-judged](finals-that-no-hub-judged.md), [extreme-of-no-records](extreme-of-no-records.md), [cursor-shares-race](cursor-shares-race.md), [export-values-at-the-edge](export-values-at-the-edge.md), casts to `pg_catalog`,
-[emptied-hub-revives-loss](emptied-hub-revives-loss.md), [route-stalls-each-minute](route-stalls-each-minute.md),
-[query-takes-replaced-lookup](query-takes-replaced-lookup.md), [question-lacks-every-site](question-lacks-every-site.md), [finals-before-rules-start](finals-before-rules-start.md),
-[passed-over-hub-starves](passed-over-hub-starves.md), [names-with-two-meanings](names-with-two-meanings.md), [emptied-row-silences-rule](emptied-row-silences-rule.md),
-[filter-windows-lost-at-upgrade](filter-windows-lost-at-upgrade.md), [slow-refresh-cut-way-up](slow-refresh-cut-way-up.md), [poller-waits-in-next-hold](poller-waits-in-next-hold.md),
-[unreadable-segment-stalls-repair](unreadable-segment-stalls-repair.md), [package-lacks-kerberos](package-lacks-kerberos.md),
-and the newest changes to [thinned-out batches](kafka-thinned-batch.md), [a link's files](link-with-months-loses-file.md), [patterns](skip-pattern-misses-non-ascii.md) and long IN lists. Many fixes to the fleet were only read.
+**Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md) and [route-stalls-each-minute](route-stalls-each-minute.md) beyond the recorded histories,
+the archive's wait in [refused-site-hides-loss](refused-site-hides-loss.md#an-archive-that-was-made-before-the-refusal), the second round of [lambda-parameter-or-column](lambda-parameter-or-column.md),
+[package-lacks-kerberos](package-lacks-kerberos.md), [half-renewal-hides-expiry](half-renewal-hides-expiry.md) and [syslog-ng-drops-dashes](syslog-ng-drops-dashes.md).
+Tests of [copied-final-stays-gone](copied-final-stays-gone.md) and [stream-skips-withheld-final](stream-skips-withheld-final.md) on real processes did not hit their races.
+The last tightening of the simulator's judges, which a second reader had proposed, was not read again. Many fixes to the fleet were only read.
 
-**What has had no hunt since ace37b75:** real collectors of OpenTelemetry, the systemd units, floods and thin links amid an upgrade, and kills amid a hub's compaction.
-
+**What has had no hunt since ace37b75:** OpenTelemetry's Collector, the systemd units, kills amid a hub's compaction, and lost unsynced writes at a site.
