@@ -16,11 +16,12 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | sites | If each node's copy of a record file is damaged at another place, the site needs `accept-data-loss`. The repair copies only whole files |
 | sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
+| lookups | A row `"", `, with a space after the comma, is kept as a null and a space, while `, ` is skipped |
 | port | `::pg_catalog.time` and `::"pg_catalog"."numeric"` give errors that do not name the cause |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md) and [route-stalls-each-minute](route-stalls-each-minute.md) beyond the recorded histories,
-the archive's wait in [refused-site-hides-loss](refused-site-hides-loss.md#an-archive-that-was-made-before-the-refusal), the second round of [lambda-parameter-or-column](lambda-parameter-or-column.md),
+the archive's wait in [refused-site-hides-loss](refused-site-hides-loss.md#an-archive-that-was-made-before-the-refusal), the second rounds of [lambda-parameter-or-column](lambda-parameter-or-column.md) and [finals-that-no-hub-judged](finals-that-no-hub-judged.md),
 [package-lacks-kerberos](package-lacks-kerberos.md), [half-renewal-hides-expiry](half-renewal-hides-expiry.md) and [syslog-ng-drops-dashes](syslog-ng-drops-dashes.md).
 Tests of [copied-final-stays-gone](copied-final-stays-gone.md) and [stream-skips-withheld-final](stream-skips-withheld-final.md) on real processes did not hit their races.
 The last tightening of the simulator's judges, which a second reader had proposed, was not read again. Many fixes to the fleet were only read.

@@ -15,6 +15,7 @@ import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 import skycube.wire.AlertRule;
 
 /** The only traffic, and so the only incident, is at s0 for one window. */
@@ -85,6 +86,16 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
 
     @Test
     void aRollingRestartRepeatsNoPageThatTheOtherHubHasSent() {
+        assertNoRepeatIfWestStopsAfterTheLastSiteReturns(22);
+    }
+
+    @Test
+    @KnownBug(value = "A hub cannot tell whether the other had time to judge a window", failsWith = "Expecting empty")
+    void norIfTheSecondHubStopsWithinSeconds() {
+        assertNoRepeatIfWestStopsAfterTheLastSiteReturns(8);
+    }
+
+    private void assertNoRepeatIfWestStopsAfterTheLastSiteReturns(int seconds) {
         incident = 60;
         hubs.separate("s1", "east", "west");
         hubs.machine(EAST).kill();
@@ -95,7 +106,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
         hubs.awaitServing(EAST);
         hubs.run(8);
         hubs.join("s1", "east", "west");
-        hubs.run(22);
+        hubs.run(seconds);
 
         hubs.machine(WEST).kill();
         hubs.run(30);
