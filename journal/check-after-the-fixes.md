@@ -32,4 +32,12 @@ All ran on one crowded machine of 32 cores, beside other tests.
 | An upgrade from ace37b75 amid a flood and a link of 9 kB/s, sites first | 825642db | All 5,016 answers that were checked agree with DuckDB. With the hubs first, no answer fell and no finals differed, but the tester's own log lacked a batch, so the comparison failed |
 | The whole suite, at a load of about 100 | b9e549fd | `RealSourcesTest` expected a reason without the quotes that a fix had added |
 | The outside scripts of the bugs known at ace37b75 | f1689d91 | 80 of 83 pass. `lookup-cleared-under-query` and `write-off-mixes-reads` failed in their set-up on saturated cores, and pass at 1df578b9. `low-traffic-rule-pages-falsely` ended as in its own race |
+| The outside scripts of bugs mended before, with the opening of ace37b75's data | 1df578b9 | 139 of 141 pass: all but the two that expect no wait |
+| The whole suite, in a fresh clone, beside the runs below | 4d39355c | passed, in 30 minutes |
+| The outside scripts of crashes and of alerts | 4d39355c | 30 of 30 pass |
+| The referee | 4d39355c | `crashes` (seed 547715838) passes. `steady` (889592182) has no violation, but missed its targets for CPU and for receipts, with a p99 of 345 ms for 250. [On an idle machine](cost-of-the-fixes.md) the receipts met theirs |
+| The connectors under the units' heaps | 4d39355c | 800 archives with each of gzip, zstd, xz and bzip2, and 1,500 plain logs, are saved once. So are 1.5 million records in 1,000 partitions, at the second try: in the first, the script's own producer timed out before the product had started |
 | [The time limits](time-limit-runs.md) and [the simulator](causes-of-failing-seeds.md#seeds-9100001-to-9104500) | | have entries of their own |
+
+**Not run on the last commits:** the referee's `squeeze`, `flood`, `sixty` and `outage`; `deluge` more than once, or with a leader killed; most of `lab/check`; five of the recorded histories;
+5,000 new seeds on one build; and a build from an empty Maven repository.
