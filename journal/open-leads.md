@@ -4,7 +4,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 
 | part | lead |
 | --- | --- |
-| sites | On saturated cores, a flood's sealed windows went 32 to 54 s without a revision, and one lacked its final after 115 s. [Deferred merging](merging-holds-up-reports.md) may have brought that |
+| sites | On saturated cores, a flood's sealed windows went 32 to 54 s without a revision, and one lacked its final after 115 s. [Deferred merging](bugs/0.3.0/merging-holds-up-reports.md) may have brought that |
 | sites | A new node with 256 MB was once not healthy within 120 s. A shipper with `--once` once did not end after a short pause of its site |
 | hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four reads were answered after a 410 at the same hub, with right rows. A copy from the other hub or an emptied disk would rightly do that, but the run was not kept |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
@@ -20,10 +20,10 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | port | `::pg_catalog.time` and `::"pg_catalog"."numeric"` give errors that do not name the cause |
 | console | The console cannot filter by a value with a NUL |
 
-**Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](emptied-hub-revives-loss.md) and [route-stalls-each-minute](route-stalls-each-minute.md) beyond the recorded histories,
-the archive's wait in [refused-site-hides-loss](refused-site-hides-loss.md#an-archive-that-was-made-before-the-refusal), the second rounds of [lambda-parameter-or-column](lambda-parameter-or-column.md) and [finals-that-no-hub-judged](finals-that-no-hub-judged.md),
-[package-lacks-kerberos](package-lacks-kerberos.md), [half-renewal-hides-expiry](half-renewal-hides-expiry.md) and [syslog-ng-drops-dashes](syslog-ng-drops-dashes.md).
-Tests of [copied-final-stays-gone](copied-final-stays-gone.md) and [stream-skips-withheld-final](stream-skips-withheld-final.md) on real processes did not hit their races.
+**Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,
+the archive's wait in [refused-site-hides-loss](bugs/0.3.0/refused-site-hides-loss.md#an-archive-that-was-made-before-the-refusal), the second rounds of [lambda-parameter-or-column](bugs/0.3.0/lambda-parameter-or-column.md) and [finals-that-no-hub-judged](bugs/0.3.0/finals-that-no-hub-judged.md),
+[package-lacks-kerberos](bugs/0.3.0/package-lacks-kerberos.md), [half-renewal-hides-expiry](bugs/0.3.0/half-renewal-hides-expiry.md) and [syslog-ng-drops-dashes](bugs/0.3.0/syslog-ng-drops-dashes.md).
+Tests of [copied-final-stays-gone](bugs/0.3.0/copied-final-stays-gone.md) and [stream-skips-withheld-final](bugs/0.3.0/stream-skips-withheld-final.md) on real processes did not hit their races.
 The last tightening of the simulator's judges, which a second reader had proposed, was not read again. Many fixes to the fleet were only read.
 
 **What has had no hunt since ace37b75:** OpenTelemetry's Collector, the systemd units, kills amid a hub's compaction, and lost unsynced writes at a site.

@@ -26,7 +26,7 @@ import org.duckdb.DuckDBDriver;
 
 /** The child's database, which lies in memory and serves the requests of {@link Protocol}. */
 final class ChildDatabase {
-    /** The disabled optimizers would move a repeated expression, or one before a long IN list, out of its {@code try} (journal/try-misses-repeated-expression.md). */
+    /** The disabled optimizers would move a repeated expression, or one before a long IN list, out of its {@code try} (journal/bugs/0.3.0/try-misses-repeated-expression.md). */
     private static final String SETTINGS = """
             SET disabled_optimizers = 'common_subexpressions,in_clause';
             SET temp_directory = ''; SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a macro in the place of {@code try}, which in DuckDB 1.5 writes beyond a buffer unless its argument is a function's result
- * (journal/try-corrupts-memory.md). A statement that is only described needs that too, since DuckDB computes constants while it binds.
+ * (journal/decisions/try-corrupts-memory.md). A statement that is only described needs that too, since DuckDB computes constants while it binds.
  */
 final class TryGuard {
     /** It takes three bytes, as {@code try} does, so an error keeps its place in the text. */

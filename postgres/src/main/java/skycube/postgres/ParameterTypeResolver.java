@@ -19,7 +19,7 @@ import skycube.postgres.text.Statement;
 /**
  * Fills in one statement's parameters. A client may send 0.5 with no type, and mean a text or a number. In quotes, DuckDB would round it to
  * the type of a number beside it. Without them, it would read a text beside it as a number. So DuckDB first binds the statement with a marker
- * in the fraction's place, and the type to which it casts the marker tells which is wanted (journal/parameters.md). The same goes for a
+ * in the fraction's place, and the type to which it casts the marker tells which is wanted (journal/decisions/parameters.md). The same goes for a
  * time whose zone must be respelled.
  */
 final class ParameterTypeResolver {

@@ -36,7 +36,7 @@ public final class CertificateAuthorityCommand implements Subcommand {
     private Terminal terminal = new Terminal();
 
     // Lets a replacement go on while nodes are away. It is off because they are locked out until they get their files.
-    // Give it when a stolen key cannot wait. Nothing was measured. See journal/certificates.md.
+    // Give it when a stolen key cannot wait. Nothing was measured. See journal/decisions/certificates.md.
     @Option(
             names = "--without",
             paramLabel = "NAME",

@@ -23,7 +23,7 @@ public final class InitCommand implements Subcommand, Runnable {
     private Path file = Path.of("");
 
     // Gives running nodes later expiry dates. It is off so that adding a node leaves the others' files alone. Turn it
-    // on before the certificates expire. Nothing was measured. journal/identity.md has a slip at a renewal.
+    // on before the certificates expire. Nothing was measured. journal/decisions/identity.md has a slip at a renewal.
     @Option(
             names = "--renew",
             description = "Replace every node's certificates. Running nodes take them up by themselves.")
@@ -43,7 +43,7 @@ public final class InitCommand implements Subcommand, Runnable {
 
     // Makes nodes refuse the last cluster's folders, so that its data cannot mix with the new one's. It is off because
     // new secrets must otherwise keep the data. Turn it on to start again from nothing. Nothing was measured. See
-    // journal/identity.md.
+    // journal/decisions/identity.md.
     @Option(
             names = "--new-cluster",
             description = "Make the secrets for a new cluster, which refuses the data folders of the last.")

@@ -54,7 +54,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private FormatOptions format = new FormatOptions();
 
     // Keeps a shipper without state from repeating lines. It is off because lines that were never sent are skipped too.
-    // Turn it on after a lost state, or to leave out a log's past. journal/shipper.md counts both effects, in its table
+    // Turn it on after a lost state, or to leave out a log's past. journal/decisions/shipper.md counts both effects, in its table
     // on a lost state.
     @Option(names = "--from-end", description = "On the very first start, skip the lines that are there already.")
     private boolean fromEnd;
@@ -66,7 +66,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
 
     // Either of "send" and "skip" lets the shipper go on where it would stop. They are off because the first can double
     // lines and the second can lose them. Choose one after a refusal, once you know whether those lines are saved.
-    // journal/operator-checks.md has the runs; no gain was measured.
+    // journal/runs/operator-checks.md has the runs; no gain was measured.
     @Option(
             names = "--when-unsure",
             paramLabel = "WHAT",
@@ -74,7 +74,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private UncertainLinesPolicy whenUnsure = UncertainLinesPolicy.REFUSE;
 
     // "send" counts a new log's past, but in the present window, whose totals are then too high. Choose it for a
-    // one-time load. Nothing was measured; journal/shipper-keeps-every-line.md has the reasons.
+    // one-time load. Nothing was measured; journal/decisions/shipper-keeps-every-line.md has the reasons.
     @Option(
             names = "--old-lines",
             paramLabel = "WHAT",
@@ -82,12 +82,12 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private OldLinesPolicy oldLines = OldLinesPolicy.REFUSE;
 
     // Saves lines that the site would now take, as after its schema or its clock was mended. It is off because most
-    // such lines would only be rejected again. journal/shipper-keeps-every-line.md has the reasons.
+    // such lines would only be rejected again. journal/decisions/shipper-keeps-every-line.md has the reasons.
     @Option(names = "--resend-rejected", description = "Send the lines in --state's folder rejected again.")
     private boolean resendRejected;
 
     // Keeps a stopped shipper from delaying the site's finals. It is off because the lines of such a stop are then
-    // booked late, into other windows. Turn it on for a log that no final depends on. journal/shipper-lease.md has
+    // booked late, into other windows. Turn it on for a log that no final depends on. journal/decisions/shipper-lease.md has
     // the totals either way.
     @Option(names = "--no-lease", description = "Do not make the site's finals wait for this shipper.")
     private boolean noLease;

@@ -16,7 +16,7 @@ import skycube.wire.KeyBloomFilter;
 /**
  * Rules out a flood's keys without learning their names, for a query in which even one record at each site would add up
  * to a row. Each site first sends a {@link KeyBloomFilter} of the single records that it withholds. It then sends only
- * the groups in the few slots that too many sites share. See {@code journal/low-floors.md}.
+ * the groups in the few slots that too many sites share. See {@code journal/decisions/low-floors.md}.
  */
 final class BloomFilterRounds {
     /** The filters are made so large that no more than this share of the keys, and this number, is expected to cross by chance. */

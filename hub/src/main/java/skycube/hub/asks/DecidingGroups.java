@@ -36,7 +36,7 @@ public record DecidingGroups(
 
     /**
      * A ranking looks at this many rows for each that it shows. Where totals fall off slowly, as among a flood's requests, each
-     * candidate that is spared costs many groups under a lower cap. See journal/flood-widens-top-list.md.
+     * candidate that is spared costs many groups under a lower cap. See journal/bugs/0.1.0/flood-widens-top-list.md.
      */
     static final int DEPTH = 4;
 

@@ -23,7 +23,7 @@ final class LimitSearch {
     /** At this size, no floor on a count hides a threshold on a ratio. */
     private static final long LARGE_SIZE = 1L << 32;
 
-    /** A site's factor lies this far along the way from the usual ratio to the threshold. journal/relative-caps.md compares others. */
+    /** A site's factor lies this far along the way from the usual ratio to the threshold. journal/decisions/relative-caps.md compares others. */
     private static final double FACTOR_PLACE = 0.125;
 
     /** @param usual of all the window's records */

@@ -25,7 +25,7 @@ import skycube.wire.PercentileBands;
 
 /**
  * Chooses the {@link PercentileBands} around one plan's percentiles, and says when the sites must be told. A percentile that leaves its band has wide bounds for
- * one round trip. Whole sites' percentiles are promised narrow ones at all times, so they get no bands. See journal/percentile-bands.md.
+ * one round trip. Whole sites' percentiles are promised narrow ones at all times, so they get no bands. See journal/decisions/percentile-bands.md.
  */
 public final class PercentileBandPlanner {
     /**

@@ -37,7 +37,7 @@ public final class ShareCommand implements Subcommand.WithArgumentFiles, Callabl
     private Path data = Path.of("");
 
     // Records the answers of a run on many machines. It is off because only one machine may do that; turn it on there.
-    // Nothing was measured. journal/sixty-sites.md has such runs.
+    // Nothing was measured. journal/runs/sixty-sites.md has such runs.
     @Option(
             names = "--observe",
             description = "On one machine: register the queries, follow them and keep the final answers.")

@@ -71,7 +71,7 @@ public final class WorkloadOptions {
             description = "Add or delete this many queries a second during the run.")
     private int changesPerSecond;
 
-    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/scaling.md). It is off
+    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md). It is off
     // because queries are exact by default. Turn it on to measure that saving.
     @Option(names = "--bounded", description = "Register every query with \"live\": \"bounded\".")
     private boolean isBounded;
@@ -110,7 +110,7 @@ public final class WorkloadOptions {
     private List<String> faults = new ArrayList<>();
 
     // Fits sixty sites' load on the hubs into one machine; the saving itself was not measured. It is off because such
-    // sites save no records. Turn it on to measure hubs. See journal/hub-capacity.md.
+    // sites save no records. Turn it on to measure hubs. See journal/decisions/hub-capacity.md.
     @Option(names = "--light", description = "Load the hubs with light sites, which have no processes and no log.")
     private boolean isLight;
 

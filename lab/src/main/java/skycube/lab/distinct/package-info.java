@@ -1,2 +1,2 @@
-/** Compares ways to count distinct clients across sites, on the link's real codec (journal/distinct-counts.md). */
+/** Compares ways to count distinct clients across sites, on the link's real codec (journal/decisions/distinct-counts.md). */
 package skycube.lab.distinct;

@@ -35,14 +35,14 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     private String seeds = "1..100";
 
     // Finds bugs in changes of the fleet. It is off so that recorded seeds keep their scenarios. Turn it on after a
-    // change to the fleet's code. journal/simulator.md lists what it found.
+    // change to the fleet's code. journal/decisions/simulator.md lists what it found.
     @Option(
             names = "--operators",
             description = "Draws other scenarios, in which an operator changes the fleet and slips.")
     private boolean operators;
 
     // Finds bugs in the checks of identity. It is off so that recorded seeds keep their scenarios. Turn it on after a
-    // change to those checks. journal/simulator.md lists what it found.
+    // change to those checks. journal/decisions/simulator.md lists what it found.
     @Option(
             names = "--slips",
             description = "Draws other scenarios, with a wrong certificate or with all sites emptied under old hubs.")
@@ -50,18 +50,18 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     // Finds bugs in leases and in long holds of the seal. It is off so that recorded seeds keep their runs. Turn it on
     // after a
-    // change to sealing, the cube or the uplink. See journal/silent-producer-moves-totals.md.
+    // change to sealing, the cube or the uplink. See journal/decisions/silent-producer-moves-totals.md.
     @Option(names = "--leases", description = "Adds to each site a producer with a lease, which is down for a while.")
     private boolean leases;
 
     // Finds bugs in sliding windows that are made of panes. It is off so that recorded seeds keep their queries. Turn
     // it
-    // on after a change to the uplink, the ledger or evaluation. See journal/sliding-panes.md.
+    // on after a change to the uplink, the ledger or evaluation. See journal/decisions/sliding-panes.md.
     @Option(names = "--panes", description = "Asks sliding listings, which the sites report by panes.")
     private boolean panes;
 
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
-    // was not measured. See journal/simulator.md.
+    // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
     private boolean trace;
 

@@ -96,7 +96,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     private long seed = 1;
 
     // Sets the forecasts beside what then happened. It is off because only trials with a backlog have any. Turn it on
-    // after a change to the forecast. journal/scaling.md has the figures.
+    // after a change to the forecast. journal/decisions/scaling.md has the figures.
     @Option(
             names = "--forecasts",
             description = "Also prints what the status foretold of the backfill after the last fault.")

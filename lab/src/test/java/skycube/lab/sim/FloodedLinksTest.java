@@ -22,7 +22,7 @@ class FloodedLinksTest {
 
     /**
      * The hub returns during the flood, which the short case does not cover. It is off because it took 333 s by itself. Turn it on
-     * after a change to how floods are sent or evaluated, as CONTRIBUTING.md shows. See journal/long-flood-test.md.
+     * after a change to how floods are sent or evaluated, as CONTRIBUTING.md shows. See journal/bugs/0.1.0/long-flood-test.md.
      */
     @Test
     @EnabledIfSystemProperty(named = "test.long", matches = "true")

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** {@code skycube simulate --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomFaultsTest {
-    /** Later seeds that have caught a bug; journal/simulator.md says which. */
+    /** Later seeds that have caught a bug; journal/decisions/simulator.md says which. */
     private static final long[] PAST_FINDS = {308, 600, 1054, 310_851};
 
     @Test

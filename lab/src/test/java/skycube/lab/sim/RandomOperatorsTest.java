@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** {@code skycube simulate --operators --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomOperatorsTest {
-    /** Later seeds that have caught a bug; journal/simulator.md says which. */
+    /** Later seeds that have caught a bug; journal/decisions/simulator.md says which. */
     private static final long[] PAST_FINDS = {
         118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 30399, 100029, 100234, 200054, 200083,
         200106, 200200, 200272

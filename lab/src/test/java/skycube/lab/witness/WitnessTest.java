@@ -20,7 +20,7 @@ import skycube.lab.witness.SiteModel.Node;
 
 /**
  * Can the hubs prove two rebooted disks current? This searches every state of each {@link Design}, and holds the
- * counter-examples that {@code journal/witness.md} rests on.
+ * counter-examples that {@code journal/decisions/witness.md} rests on.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WitnessTest {

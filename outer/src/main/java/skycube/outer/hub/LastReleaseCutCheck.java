@@ -27,7 +27,7 @@ import skycube.wire.QueryDefinition;
 
 /**
  * A standing query keeps the cut that it was added with, and release 0.2 cut some wrongly. This looks at that release's queries again
- * (journal/cuts-of-the-last-release.md). Safe for any thread.
+ * (journal/decisions/cuts-of-the-last-release.md). Safe for any thread.
  */
 final class LastReleaseCutCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LastReleaseCutCheck.class);

@@ -40,7 +40,7 @@ public final class DuckDbSyntaxService {
     /** For all of one query's expressions together. It keeps the trees and their copies to some tens of megabytes. */
     private static final int MAX_SPELLED_OUT_BYTES = 18 << 20;
 
-    /** A list of about 2,500 values has this size, as a tree or as JSON. With its copies it takes some 7 MB (journal/large-statements-fill-heap.md). */
+    /** A list of about 2,500 values has this size, as a tree or as JSON. With its copies it takes some 7 MB (journal/bugs/0.3.0/large-statements-fill-heap.md). */
     private static final int LARGE_BYTES = 512 << 10;
 
     private static final int MAX_CACHED_CHARACTERS = 8_000;
@@ -237,7 +237,7 @@ public final class DuckDbSyntaxService {
     /**
      * Once a row has failed, DuckDB 1.5's {@code try} writes beyond a buffer if its argument is a CASE or a {@code coalesce}, or
      * is optimized into one. That spoils other tables of the child, so every argument is put into a list
-     * (journal/try-corrupts-memory.md).
+     * (journal/decisions/try-corrupts-memory.md).
      */
     private @Nullable JsonNode printable(JsonNode node) {
         if (node.path("ref_type").asText().equals("CROSS")) {

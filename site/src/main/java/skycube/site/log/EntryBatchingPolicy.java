@@ -2,10 +2,10 @@ package skycube.site.log;
 
 /**
  * Decides how long the leader gathers commands for its next entry. Ratis costs by the entry, so a longer wait saves CPU, but
- * it must never hold up a producer that has more to send. See {@code journal/site-near-its-limit.md}. Not safe for several threads.
+ * it must never hold up a producer that has more to send. See {@code journal/decisions/site-near-its-limit.md}. Not safe for several threads.
  */
 final class EntryBatchingPolicy {
-    /** The property exists to repeat the measurement in {@code journal/site-log.md}. */
+    /** The property exists to repeat the measurement in {@code journal/decisions/site-log.md}. */
     private static final long SHORTEST_MILLIS = Long.getLong("skycube.log.paceMillis", 40);
     /** It still leaves slack to a producer that sends ten batches a second. */
     private static final long LONGEST_MILLIS = SHORTEST_MILLIS * 9 / 4;

@@ -43,7 +43,7 @@ final class RecoveryMessages {
                 .formatted(suspectSegments, overrideFile);
     }
 
-    /** Gives the safe remedy first. Why nothing can spare the operator this choice is in {@code journal/witness.md}. */
+    /** Gives the safe remedy first. Why nothing can spare the operator this choice is in {@code journal/decisions/witness.md}. */
     String adviceOnUnheardPeers() {
         List<String> unheard = peers.stream()
                 .filter(peer -> peer.lastStatus().isEmpty())

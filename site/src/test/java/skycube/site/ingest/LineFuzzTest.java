@@ -42,7 +42,7 @@ class LineFuzzTest {
 
     // The search finds new lines on which the readers differ. It is off because its agent slows later tests. Turn it on
     // after a change to either reader. Three runs of 3 minutes tried 4,384,324 lines and found none
-    // (journal/parser.md).
+    // (journal/decisions/parser.md).
     @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
     @FuzzTest(maxDuration = "3m")
     void bothReadersAgreeOnAnyBytes(byte[] input) throws BodyException {

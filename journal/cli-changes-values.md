@@ -1,9 +1,0 @@
-# The command line changed exact values
-
-**How it showed.** A table showed the final value 123456789 as 123457000. In an export, a column named `window_start` overwrote
-the window's own. The independent check of the clients found both. By reading, the console rounded as the table did.
-
-**Cause and fix.** Both rounded to a fixed number of digits; they now round only the fraction. The export is refused, with exit
-code 1 and advice. That costs nothing else.
-
-**Tests.** `AnswerTextTest`, and `CommandChecks.anExportIsRefusedIfAColumnWouldOverwriteTheWindowsStart`. The console's rounding has none.

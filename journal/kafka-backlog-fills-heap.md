@@ -1,9 +1,0 @@
-# A compressed backlog filled a member's heap
-
-**Found** by an independent test of the Kafka source. With 128 partitions and a paused site, the member ran out of memory.
-
-**Cause.** One poll could give each partition 10,000 decompressed records.
-
-**Fix.** [All partitions share one budget](connector-memory.md).
-
-**Test.** `KafkaSourceTest.aCompressedBacklogOfTwiceTheHeapIsWorkedOffPastABadRecordThatTheRejectedTopicCannotTake`.
