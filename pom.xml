@@ -5,7 +5,7 @@
 
   <groupId>skycube</groupId>
   <artifactId>skycube</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Wide-area streaming analytics with bounds that always hold.</description>
 
@@ -155,7 +155,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
-          <!-- The compiler of JDK 25.0.3 can crash when it inlines Tampering's proxies (journal/compiler-crash.md). -->
+          <!-- The compiler of JDK 25.0.3 can crash when it inlines Tampering's proxies (journal/bugs/0.3.0/compiler-crash.md). -->
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
             -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,skycube.lab.sim.Tampering::*
             -Djava.util.concurrent.ForkJoinPool.common.parallelism=${test.threads}</argLine>

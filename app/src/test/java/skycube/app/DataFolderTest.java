@@ -123,7 +123,7 @@ class DataFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 5, 6, 7})
+    @ValueSource(ints = {4, 5, 6, 7, 8})
     void aFolderOfAnEarlierReleaseIsTakenAndThenLabelledSoThatThatReleaseRefusesIt(int format) throws IOException {
         var before = new OwnerLabel(format, "hub east");
         Files.writeString(folder.resolve("identity"), before.line());
@@ -133,7 +133,7 @@ class DataFolderTest {
 
         DataFolder.lock(folder, "hub east").close();
 
-        var now = new OwnerLabel(8, "hub east");
+        var now = new OwnerLabel(9, "hub east");
         assertThat(folder.resolve("identity")).hasContent(now.line());
         assertThat(folder.resolve(now.fileName())).exists();
         assertThat(folder.resolve(before.fileName())).doesNotExist();

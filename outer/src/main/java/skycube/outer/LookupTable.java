@@ -38,7 +38,6 @@ import skycube.outer.tree.Trees;
 public final class LookupTable implements TableCatalog.Entry {
     public static final int MAX_CSV_BYTES = 16 << 20;
     private static final int MAX_COLUMNS = 256;
-    private static final int FORMAT_WITH_LEADING_SPACES = 9;
 
     /** @param isUnique whether no text comes twice */
     private record Heading(String name, LookupType type, boolean isUnique) {
@@ -85,10 +84,11 @@ public final class LookupTable implements TableCatalog.Entry {
             out.text(names.get(place)).text(surveys.get(place).type().name()).flag(surveys.get(place).isUnique);
         }
         out.bytes(deflate(file));
-        return (isReadOtherwiseByLastRelease(text, rows) ? out.flag(true) : out).toArray();
+        return (differsFromOldReading(text, rows) ? out.flag(true) : out).toArray();
     }
 
-    private static boolean isReadOtherwiseByLastRelease(String text, long rows) {
+    /** Other files get no flag, so that a lookup keeps the version that it had in every earlier release. */
+    private static boolean differsFromOldReading(String text, long rows) {
         return text.lines().anyMatch(line -> line.startsWith(" "))
                 || linesOf(text, false).count() != 1 + rows;
     }
@@ -96,11 +96,6 @@ public final class LookupTable implements TableCatalog.Entry {
     private static Stream<List<@Nullable String>> linesOf(String text, boolean isOfPresentFormat) {
         Iterable<List<@Nullable String>> lines = () -> new LookupCsv(text, isOfPresentFormat);
         return StreamSupport.stream(lines.spliterator(), false);
-    }
-
-    /** Whether the nodes of a fleet that has confirmed that folder format all read the same rows from it. */
-    public boolean isReadAlikeBy(int format) {
-        return !isOfPresentFormat || format >= FORMAT_WITH_LEADING_SPACES;
     }
 
     public long rowCount() {

@@ -51,18 +51,10 @@ class LookupTableTest {
     }
 
     @Test
-    void aLineThatBeginsWithASpaceWaitsForTheReleaseToBeConfirmed() {
-        assertThat(tableOf("k\n a\n").isReadAlikeBy(8)).isFalse();
-        assertThat(tableOf("k\n a\n").isReadAlikeBy(9)).isTrue();
-        assertThat(tableOf("k\n\" a\"\n").isReadAlikeBy(8)).isTrue();
-    }
-
-    @Test
     void aRowThatASpreadsheetHasEmptiedIsSkipped() {
         LookupTable table = tableOf("k,n\na,1\n,\n,2\n");
 
         assertThat(rowsOf(table)).containsExactly(List.of("a", 1L), Arrays.asList(null, 2L));
-        assertThat(table.isReadAlikeBy(8)).isFalse();
     }
 
     @ParameterizedTest
@@ -72,7 +64,6 @@ class LookupTableTest {
 
         assertThat(rowsOf(table)).singleElement().extracting(List::getFirst).isEqualTo("a");
         assertThat(table.rowCount()).isOne();
-        assertThat(table.isReadAlikeBy(8)).isFalse();
     }
 
     @Test

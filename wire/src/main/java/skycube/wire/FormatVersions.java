@@ -11,13 +11,13 @@ public record FormatVersions(int oldest, int newest) {
     public static final FormatVersions LINK = new FormatVersions(19, 19);
 
     /** A node's folder. Any change to what nodes store raises it, since an older release would take new files for damage. */
-    public static final FormatVersions FOLDER = new FormatVersions(4, 9);
+    public static final FormatVersions FOLDER = new FormatVersions(4, 10);
 
     /**
      * The formats that this release can write: its own, and that of the release to which its nodes can be rolled back. What a format
-     * adds may be stored or sent only once {@link Fleet#format} has reached it.
+     * adds is a {@link Feature}.
      */
-    public static final FormatVersions WRITTEN = new FormatVersions(8, FOLDER.newest());
+    public static final FormatVersions WRITTEN = new FormatVersions(9, FOLDER.newest());
 
     /** The checkpoint of a site's log. */
     public static final FormatVersions CHECKPOINT = new FormatVersions(4, 10);

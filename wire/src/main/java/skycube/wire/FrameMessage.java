@@ -169,7 +169,7 @@ public sealed interface FrameMessage extends Message {
     record LogWentBack(long sealedBefore) implements FrameMessage {}
 
     /**
-     * From format 9 on, a hub sends this before {@link LogWentBack} if it refuses the chain for that loss.
+     * A hub sends this before {@link LogWentBack} if it refuses the chain for that loss.
      *
      * @param from the log may lack records that were booked from this time on
      */

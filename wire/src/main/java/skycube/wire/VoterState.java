@@ -75,10 +75,9 @@ public final class VoterState {
         return claims;
     }
 
-    /** @param isFormat9 format 8 has no room for retirements, so only those of the last two motions outlast a restart */
-    public void write(ByteWriter out, boolean isFormat9) {
-        out.bytes(ControlMessageCodec.encode(new Stored(
-                version, fleetDigest, promised, accepted, claims, logs, isFormat9 ? retirements : new TreeMap<>())));
+    public void write(ByteWriter out) {
+        out.bytes(ControlMessageCodec.encode(
+                new Stored(version, fleetDigest, promised, accepted, claims, logs, retirements)));
     }
 
     public static VoterState read(ByteReader in) {

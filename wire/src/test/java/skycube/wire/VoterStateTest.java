@@ -180,7 +180,7 @@ class VoterStateTest {
         VoteReply reply =
                 votes.apply(ControlMessageCodec.decodeRequest(ControlMessageCodec.encode(request)), Optional.of(fleet));
         var out = new ByteWriter();
-        votes.write(out, true);
+        votes.write(out);
         votes = VoterState.read(new ByteReader(out.toArray()));
         return ControlMessageCodec.decodeReply(ControlMessageCodec.encode(reply));
     }

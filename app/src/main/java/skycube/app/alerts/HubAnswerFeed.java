@@ -57,11 +57,6 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
     }
 
     @Override
-    public int format() {
-        return hub.fleet().format();
-    }
-
-    @Override
     public long time(Now now) {
         return hub.time(now);
     }

@@ -47,7 +47,8 @@ public final class QueryCommand implements Subcommand {
         @Nullable
         String refresh;
 
-        // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md). It is off
+        // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md).
+        // It is off
         // because small groups then have only bounds until the window ends. Turn it on for a large listing whose small
         // groups nobody reads live.
         @Option(names = "--bounded", description = "Let small groups wait for the window's end, to spare the links.")
@@ -175,7 +176,8 @@ public final class QueryCommand implements Subcommand {
                     int limit,
             @Mixin RowOptions rows,
             // Gives one answer for each window. It is off because it hides the present. Turn it on for a script that
-            // stores results. Nothing was measured. journal/bugs/0.1.0/watch-skips-finals.md says how no final is missed.
+            // stores results. Nothing was measured. journal/bugs/0.1.0/watch-skips-finals.md says how no final is
+            // missed.
             @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
             // Cuts a heading over 300 sites to a fifth. It is off because it hides each site's position. Turn it on to
             // follow

@@ -28,7 +28,8 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     private NodeOptions options = new NodeOptions();
 
     // Ends the wait for finals that will never be copied. It is off because the finals that only that hub had are given
-    // up. Give it only when that hub's disk is gone for good. Nothing was measured. See journal/bugs/0.1.0/hubs-moved-in-turn.md.
+    // up. Give it only when that hub's disk is gone for good. Nothing was measured. See
+    // journal/bugs/0.1.0/hubs-moved-in-turn.md.
     @Option(
             names = "--lost",
             paramLabel = "HUB",

@@ -46,11 +46,6 @@ final class LookupHandlers {
             transfers.giveBack(call.grant().owner(), 1);
         }
         var table = new LookupTable(content);
-        if (!table.isReadAlikeBy(hubCaller.hub().fleet().format())) {
-            throw new Problem(
-                    409,
-                    "a line begins with a space or has only commas, which the older release reads otherwise; put that value in quotes, remove that line, or run skycube confirm-release first");
-        }
         boolean hadLookup = change(name, content, call.grant());
         call.reply(hadLookup ? 200 : 201, json(name, table));
     }

@@ -192,7 +192,8 @@ record QueryHandlers(
         long refresh = body.get("refresh").as(Times::duration, 5_000L);
         body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");
         String live = body.get("live").as(text -> text, "exact");
-        // With "bounded", three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md). It
+        // With "bounded", three queries took 131 kB of a site's link a minute instead of 300
+        // (journal/decisions/scaling.md). It
         // is off by default because small groups then have only bounds until the window ends. Turn it on for a large
         // listing whose small groups nobody reads live.
         body.get("live").require(live.equals("exact") || live.equals("bounded"), "expected \"exact\" or \"bounded\"");

@@ -54,7 +54,8 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private FormatOptions format = new FormatOptions();
 
     // Keeps a shipper without state from repeating lines. It is off because lines that were never sent are skipped too.
-    // Turn it on after a lost state, or to leave out a log's past. journal/decisions/shipper.md counts both effects, in its table
+    // Turn it on after a lost state, or to leave out a log's past. journal/decisions/shipper.md counts both effects, in
+    // its table
     // on a lost state.
     @Option(names = "--from-end", description = "On the very first start, skip the lines that are there already.")
     private boolean fromEnd;
@@ -87,7 +88,8 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private boolean resendRejected;
 
     // Keeps a stopped shipper from delaying the site's finals. It is off because the lines of such a stop are then
-    // booked late, into other windows. Turn it on for a log that no final depends on. journal/decisions/shipper-lease.md has
+    // booked late, into other windows. Turn it on for a log that no final depends on.
+    // journal/decisions/shipper-lease.md has
     // the totals either way.
     @Option(names = "--no-lease", description = "Do not make the site's finals wait for this shipper.")
     private boolean noLease;

@@ -237,20 +237,16 @@ public final class AlertOutbox {
 
     /**
      * By owner, the bytes of its fired alerts if they have changed since the last call. They are empty if it has none.
-     *
-     * @param withDeliveries whether each is followed by the number of Alertmanagers, and by its {@link PageDelivery} at each
+     * Each alert is followed by the number of Alertmanagers, and by its {@link PageDelivery} at each
      */
-    synchronized SortedMap<String, byte[]> takeUnsaved(boolean withDeliveries) {
+    synchronized SortedMap<String, byte[]> takeUnsaved() {
         var changed = new TreeMap<String, byte[]>();
         for (String owner : unsaved) {
             var out = new ByteWriter();
             for (FiredAlert firedAlert : byOwner.getOrDefault(owner, Set.of())) {
                 firedAlert.write(out);
-                if (withDeliveries) {
-                    out.varint(receivers.size());
-                    receivers.forEach(
-                            receiver -> receiver.takeDelivery(firedAlert).write(out, timeOffset));
-                }
+                out.varint(receivers.size());
+                receivers.forEach(receiver -> receiver.takeDelivery(firedAlert).write(out, timeOffset));
             }
             changed.put(owner, out.toArray());
         }

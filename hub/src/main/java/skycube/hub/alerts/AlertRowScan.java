@@ -39,7 +39,6 @@ final class AlertRowScan {
     private final Map<List<String>, Sighting> sureNewcomers = new LinkedHashMap<>();
     private final Map<List<String>, Sighting> numberedNewcomers = new LinkedHashMap<>();
     private final Map<List<String>, Sighting> doubtfulNewcomers = new LinkedHashMap<>();
-    private final boolean numbersEqualRows;
 
     /** By the texts of the group columns, the highest number of a row that has an alert. */
     private final Map<List<String>, Integer> lastTracked = new HashMap<>();
@@ -53,21 +52,13 @@ final class AlertRowScan {
     private int doubtfulRowsOfNewcomers;
     private int sureRowsOfNewcomers;
 
-    /**
-     * @param mayRaise says which groups without an alert can get one from this answer
-     * @param numbersEqualRows if it is false, rows with equal group columns are one group
-     */
+    /** @param mayRaise says which groups without an alert can get one from this answer */
     AlertRowScan(
-            Answer answer,
-            List<String> groupColumns,
-            Set<List<String>> tracked,
-            Predicate<List<String>> mayRaise,
-            boolean numbersEqualRows) {
+            Answer answer, List<String> groupColumns, Set<List<String>> tracked, Predicate<List<String>> mayRaise) {
         columns = answer.columns();
         groupPlaces = groupColumns.stream().map(columns::indexOf).toList();
         this.tracked = tracked;
         this.mayRaise = mayRaise;
-        this.numbersEqualRows = numbersEqualRows;
         int width = groupColumns.size();
         tracked.forEach(group -> lastTracked.merge(
                 group.subList(0, width), group.size() > width ? Integer.parseInt(group.getLast()) : 1, Math::max));
@@ -127,7 +118,7 @@ final class AlertRowScan {
 
     /** Beyond a few thousand groups, only the rows of groups with an alert are still numbered. */
     private void addNext(List<String> texts, boolean isSure, Supplier<Sighting> sighting) {
-        int number = numbersEqualRows && (numbered.size() < ORDERED_ROWS || lastTracked.containsKey(texts))
+        int number = numbered.size() < ORDERED_ROWS || lastTracked.containsKey(texts)
                 ? numbered.merge(texts, 1, Integer::sum)
                 : 1;
         List<String> group = number == 1

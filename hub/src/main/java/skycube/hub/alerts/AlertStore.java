@@ -24,13 +24,12 @@ import skycube.hub.model.StoreTable;
  * <pre>
  * key    {@link StoreTable#ALERT_RULES}, {@link StoreTable#ALERT_PAGES} or {@link StoreTable#ALERT_PROGRESS}; the owner, as text
  * value  the version, {@value #VERSION}; the {@link StoredRuleState}, each {@link FiredAlert}, or the {@linkplain RuleProgress#takeUnsaved progress}
- *        or else {@value #VERSION_WITH_DELIVERIES}; each {@link FiredAlert} {@linkplain AlertOutbox#takeUnsaved with its deliveries}
+ *        or else {@value #VERSION_WITH_DELIVERIES}; each {@link FiredAlert} {@linkplain AlertOutbox#takeUnsaved with its deliveries}. Pages are now written only so.
  * </pre>
  */
 record AlertStore(Store store, GroupCommit commits) {
     private static final int VERSION = 1;
     private static final int VERSION_WITH_DELIVERIES = 2;
-    private static final int FORMAT_WITH_DELIVERIES = 9;
     private static final Logger LOG = LoggerFactory.getLogger(AlertStore.class);
 
     Optional<StoredRuleState> loadRule(String owner) {
@@ -39,8 +38,8 @@ record AlertStore(Store store, GroupCommit commits) {
     }
 
     /** The pages go first, since a group that is stored as resolved raises no page again. */
-    synchronized void saveRule(String owner, byte[] state, AlertOutbox outbox, int format, Runnable whenSaved) {
-        List<Store.Change> changes = unsavedPages(outbox, format);
+    synchronized void saveRule(String owner, byte[] state, AlertOutbox outbox, Runnable whenSaved) {
+        List<Store.Change> changes = unsavedPages(outbox);
         changes.add(change(StoreTable.ALERT_RULES, owner, VERSION, state));
         commits.submit(changes, whenSaved);
     }
@@ -85,12 +84,9 @@ record AlertStore(Store store, GroupCommit commits) {
                 }));
     }
 
-    /**
-     * @param progress by owner. It is stored with the pages that have come of it
-     * @param format the format that the fleet has confirmed
-     */
-    synchronized void savePages(AlertOutbox outbox, Map<String, Long> progress, int format, Runnable whenSaved) {
-        List<Store.Change> changes = unsavedPages(outbox, format);
+    /** @param progress by owner. It is stored with the pages that have come of it */
+    synchronized void savePages(AlertOutbox outbox, Map<String, Long> progress, Runnable whenSaved) {
+        List<Store.Change> changes = unsavedPages(outbox);
         progress.forEach((owner, before) -> changes.add(change(
                 StoreTable.ALERT_PROGRESS,
                 owner,
@@ -100,11 +96,11 @@ record AlertStore(Store store, GroupCommit commits) {
     }
 
     /** The caller holds the lock until it has submitted them, so that no older version of them is written later. */
-    private static List<Store.Change> unsavedPages(AlertOutbox outbox, int format) {
-        int version = format >= FORMAT_WITH_DELIVERIES ? VERSION_WITH_DELIVERIES : VERSION;
+    private static List<Store.Change> unsavedPages(AlertOutbox outbox) {
         var changes = new ArrayList<Store.Change>();
-        outbox.takeUnsaved(version == VERSION_WITH_DELIVERIES)
-                .forEach((owner, pages) -> changes.add(change(StoreTable.ALERT_PAGES, owner, version, pages)));
+        outbox.takeUnsaved()
+                .forEach((owner, pages) ->
+                        changes.add(change(StoreTable.ALERT_PAGES, owner, VERSION_WITH_DELIVERIES, pages)));
         return changes;
     }
 

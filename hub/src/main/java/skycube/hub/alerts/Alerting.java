@@ -31,9 +31,6 @@ import skycube.wire.QueryDefinition;
 public final class Alerting {
     private static final long STATUS_MILLIS = 1_000;
 
-    /** Release 0.2 would not keep a rule's stored progress up to date after a rollback. */
-    private static final int FORMAT_WITH_PROGRESS = 9;
-
     /** To begin following a query reads the disk, so thousands of rules are begun over several turns. */
     private static final int FOLLOWS_AT_ONCE = 200;
 
@@ -65,7 +62,7 @@ public final class Alerting {
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
     private volatile RuleEvaluationContext view =
-            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), 0, false);
+            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), false);
 
     /**
      * Recovers from the store.
@@ -141,12 +138,7 @@ public final class Alerting {
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
         view = new RuleEvaluationContext(
-                time - now.elapsed(),
-                returnDetector.returnedAt(),
-                feed.twinPresentSince(),
-                heardAt,
-                feed.format(),
-                false);
+                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt, false);
         feed.setPresentSince(returnDetector.presentSince());
         parts.outbox().sendRestoredNews(view.hasTwinCaughtUp(), now);
         for (SiteAlerts kind : SiteAlerts.values()) {
@@ -241,16 +233,13 @@ public final class Alerting {
             return;
         }
         var progress = new TreeMap<String, Long>();
-        if (view.format() >= FORMAT_WITH_PROGRESS) {
-            runners.forEach(
-                    (owner, runner) -> runner.takeUnsavedProgress().ifPresent(before -> progress.put(owner, before)));
-        }
+        runners.forEach(
+                (owner, runner) -> runner.takeUnsavedProgress().ifPresent(before -> progress.put(owner, before)));
         if (parts.outbox().hasUnsaved() || !progress.isEmpty()) {
             isSaving.set(true);
             parts.workers()
                     .disk()
-                    .execute(() -> parts.store()
-                            .savePages(parts.outbox(), progress, view.format(), () -> isSaving.set(false)));
+                    .execute(() -> parts.store().savePages(parts.outbox(), progress, () -> isSaving.set(false)));
         }
     }
 

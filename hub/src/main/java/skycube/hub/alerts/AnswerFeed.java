@@ -35,9 +35,6 @@ public interface AnswerFeed {
 
     HubStatus status(Now now);
 
-    /** The format that the fleet has confirmed. */
-    int format();
-
     /** The time that the cluster agrees on. */
     long time(Now now);
 

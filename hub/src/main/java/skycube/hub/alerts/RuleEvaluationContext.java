@@ -9,31 +9,23 @@ import skycube.cube.Span;
  * @param returnedAt when this hub last came back from being down or cut off
  * @param twinPresentSince since when the other hub has judged the rules; the greatest long if that is not known
  * @param heardAt by site, when it was last heard, if it has been
- * @param format the format that the fleet has confirmed
  * @param isCopy whether the answer is a final that was copied from the other hub
  */
 record RuleEvaluationContext(
-        long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt, int format, boolean isCopy) {
-    /** A hub of release 0.2 could neither load an alert with a row's number, nor end its page. */
-    private static final int FORMAT_WITH_ROW_NUMBERS = 9;
-
+        long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt, boolean isCopy) {
     /** A hub that has been back for this long has paged for what it found, and has ended no page yet. */
     private static final long TWIN_CATCH_UP_MILLIS = 10_000;
 
     RuleEvaluationContext later(long millis) {
-        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, format, isCopy);
+        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, isCopy);
     }
 
     RuleEvaluationContext withTwinPresentSince(long since) {
-        return new RuleEvaluationContext(time, returnedAt, since, heardAt, format, isCopy);
+        return new RuleEvaluationContext(time, returnedAt, since, heardAt, isCopy);
     }
 
     RuleEvaluationContext ofCopiedFinal() {
-        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, format, true);
-    }
-
-    boolean numbersEqualRows() {
-        return format >= FORMAT_WITH_ROW_NUMBERS;
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, true);
     }
 
     /** Whether the other hub has had the time to page for all that was true before this one's return. */

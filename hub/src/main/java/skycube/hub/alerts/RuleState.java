@@ -63,8 +63,7 @@ final class RuleState {
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
-                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()),
-                hub.numbersEqualRows());
+                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()));
         alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
         int sure = rows.sureNewcomers().size() + rows.numberedNewcomers().size();

@@ -420,10 +420,10 @@ public final class SharedPlans implements KnownViews {
         return query;
     }
 
-    /** The entries of a release without nulls lack the first flag. Only an inheritor has a second, from format 9 on. */
+    /** The entries of a release without nulls lack the first flag. Only an inheritor has a second. */
     private Store.Change progressOf(QueryDefinition definition, long finalBefore, boolean isInheritor) {
         var out = new ByteWriter().signed(finalBefore).flag(true);
-        return new Store.Put(key(definition), (isInheritor && fleet.format() >= 9 ? out.flag(true) : out).toArray());
+        return new Store.Put(key(definition), (isInheritor ? out.flag(true) : out).toArray());
     }
 
     private void index(SharedPlan sharedPlan) {

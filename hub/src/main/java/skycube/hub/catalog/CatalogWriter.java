@@ -164,9 +164,7 @@ public final class CatalogWriter {
                 .filter(links.catalogs()::isStoredElsewhere)
                 .toList();
         DeletedNames remembered = catalogStore.deletedNames();
-        if (links.sites().fleet().format() >= DeletedNames.FIRST_FORMAT
-                && !old.isEmpty()
-                && !old.stream().map(QueryDefinition::name).allMatch(remembered.matcher())) {
+        if (!old.isEmpty() && !old.stream().map(QueryDefinition::name).allMatch(remembered.matcher())) {
             // The newer names go in too, so one entry serves for the next thousand deletions.
             List<String> names =
                     newestFirst.reversed().stream().map(QueryDefinition::name).toList();

@@ -23,9 +23,6 @@ import skycube.wire.QueryDefinition;
  * store without reading it, and its text is the digests in Base64.
  */
 final class DeletedNames {
-    /** No such entry is made until the fleet has this format. */
-    static final int FIRST_FORMAT = 9;
-
     /** Their digests take 1.1 MB of the catalog, or twice that if both hubs write each. From then on every name counts as used. */
     static final int MAX_NAMES = 200_000;
 

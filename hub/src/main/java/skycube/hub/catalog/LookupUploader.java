@@ -33,7 +33,7 @@ public final class LookupUploader {
         this.links = links;
         this.polledAt = polledAt;
         check = writer.upToDateCheck();
-        own = new OwnLookupUploads(store, () -> links.sites().fleet().format());
+        own = new OwnLookupUploads(store);
     }
 
     /** Completes with whether every upload has arrived that was acknowledged between that one and now. */

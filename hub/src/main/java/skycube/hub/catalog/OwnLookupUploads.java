@@ -3,7 +3,6 @@ package skycube.hub.catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -21,16 +20,11 @@ import skycube.hub.model.StoreTable;
 final class OwnLookupUploads {
     private static final StoreTable TABLE = StoreTable.OWN_UPLOADS;
 
-    /** Until the fleet has this format, the other hub may be of a release that replaces a lookup without telling this one. */
-    private static final int FIRST_FORMAT = 9;
-
     private final Store store;
-    private final IntSupplier fleetFormat;
     private final Map<Long, Boolean> isAnnouncedById = new HashMap<>();
 
-    OwnLookupUploads(Store store, IntSupplier fleetFormat) {
+    OwnLookupUploads(Store store) {
         this.store = store;
-        this.fleetFormat = fleetFormat;
         store.scan(TABLE.prefix(), (key, value) -> {
             var in = new ByteReader(key);
             in.oneByte();
@@ -55,13 +49,9 @@ final class OwnLookupUploads {
                 changes.add(new Store.Remove(keyOf(noted)));
             }
         }
-        boolean hasFormat = fleetFormat.getAsInt() >= FIRST_FORMAT;
-        isAnnouncedById.put(id, isAnnounced && hasFormat);
-        if (hasFormat) {
-            changes.add(
-                    new Store.Put(keyOf(id), new ByteWriter().flag(isAnnounced).toArray()));
-            store.write(changes);
-        }
+        isAnnouncedById.put(id, isAnnounced);
+        changes.add(new Store.Put(keyOf(id), new ByteWriter().flag(isAnnounced).toArray()));
+        store.write(changes);
     }
 
     private static byte[] keyOf(long id) {

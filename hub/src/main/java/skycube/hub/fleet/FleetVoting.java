@@ -16,9 +16,6 @@ import skycube.wire.FleetMotion;
 
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
-    /** Until the fleet has this format, a hub does not say whether it knows the regions. */
-    private static final int FORMAT_WITH_KNOWN_REGIONS = 9;
-
     private final ActiveFleet active;
     private final CatalogSigner signer;
     private final LinkComponents links;
@@ -153,9 +150,9 @@ public final class FleetVoting {
         claims.setMayBeRemoved(links.peer().name().isPresent() && !links.peer().isUp());
         answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
         boolean vouches = !check.isSecondHand() && open.isEmpty();
-        boolean knowsRegions = check.knowsRegions() && active.get().format() >= FORMAT_WITH_KNOWN_REGIONS;
         announcement.keepTold(
-                new HubState(active.digest(), vouches, claims.sent().claimant(), open.agreed(), knowsRegions), now);
+                new HubState(active.digest(), vouches, claims.sent().claimant(), open.agreed(), check.knowsRegions()),
+                now);
     }
 
     /** Call it after the answers have had their turn, so that a finished window's claim leaves in the same one. */

@@ -102,12 +102,8 @@ public final class FrameIntake {
         String site = receiver.site().name();
         long lostSeal = windowStore.lostSealOf(site);
         if (receiver.fork().isPresent()) {
-            if (sites.fleet().format() >= 9) {
-                connections.sendTo(
-                        site,
-                        new FrameMessage.LogLacksRecords(receiver.fork().get().from()),
-                        now);
-            }
+            connections.sendTo(
+                    site, new FrameMessage.LogLacksRecords(receiver.fork().get().from()), now);
             connections.sendTo(
                     site, new FrameMessage.LogWentBack(Math.max(lostSeal, windowStore.newestSealOf(site))), now);
         } else if (lostSeal > 0 && receiver.site().losses().stream().anyMatch(origin::awaitsCheckOf)) {

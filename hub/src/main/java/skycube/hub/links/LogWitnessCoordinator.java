@@ -244,15 +244,13 @@ public final class LogWitnessCoordinator {
     private void sendTrails(
             String witness, SortedMap<String, SealDigestHistory> trails, Consumer<VoteReply> onReply, Now now) {
         var starts = new TreeMap<String, Long>();
-        if (receivers.fleet().format() >= 9) {
-            trails.keySet()
-                    .forEach(site -> windowStore.knownLog(site).history().epochs().stream()
-                            .filter(LogHistory.Epoch::mayFollowLoss)
-                            .map(LogHistory.Epoch::startMillis)
-                            .filter(start ->
-                                    !requireNonNull(sites.get(site)).committee.hasRecorded(witness, start))
-                            .forEach(start -> starts.merge(site, start, Math::max)));
-        }
+        trails.keySet()
+                .forEach(site -> windowStore.knownLog(site).history().epochs().stream()
+                        .filter(LogHistory.Epoch::mayFollowLoss)
+                        .map(LogHistory.Epoch::startMillis)
+                        .filter(start ->
+                                !requireNonNull(sites.get(site)).committee.hasRecorded(witness, start))
+                        .forEach(start -> starts.merge(site, start, Math::max)));
         send(witness, id -> new VoteRequest.Witness(id, fleetDigest, trails, starts), onReply, now);
     }
 

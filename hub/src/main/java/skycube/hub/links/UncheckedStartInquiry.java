@@ -91,9 +91,7 @@ final class UncheckedStartInquiry {
 
     /** The other hub may have checked the log, and have died before the site heard so. */
     private boolean isNeededBy(String site) {
-        return receivers.fleet().format() >= 9
-                && receivers.fleet().hubs().size() > 1
-                && !(connections.peer().isUp() && isCheckedByBothHubs(site));
+        return receivers.fleet().hubs().size() > 1 && !(connections.peer().isUp() && isCheckedByBothHubs(site));
     }
 
     /** A witness whose own disks may be old may have forgotten a mark, so it is not asked. */

@@ -252,9 +252,9 @@ class AlertOutboxTest {
     }
 
     private void restart() {
-        Map<String, byte[]> saved = outbox.takeUnsaved(false);
+        Map<String, byte[]> saved = outbox.takeUnsaved();
         outbox = new AlertOutbox(2, now());
-        saved.forEach((owner, bytes) -> outbox.restore(owner, new ByteReader(bytes), false, now()));
+        saved.forEach((owner, bytes) -> outbox.restore(owner, new ByteReader(bytes), true, now()));
     }
 
     private void fire(String... names) {

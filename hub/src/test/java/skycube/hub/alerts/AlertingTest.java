@@ -245,11 +245,6 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Override
-    public int format() {
-        return 9;
-    }
-
-    @Override
     public long time(Now now) {
         return now.wall();
     }

@@ -16,7 +16,6 @@ import skycube.wire.AlertRule;
 /** Window number N runs from second 10 N. */
 class RuleStateTest {
     private final Map<String, Long> heardAt = new HashMap<>();
-    private int format = 9;
     private long returnedAt;
     private long twinPresentSince;
     private Rule rule = rule(0, false);
@@ -408,15 +407,6 @@ class RuleStateTest {
     }
 
     @Test
-    void theyAreOneAlertWhileTheHubsCanBeRolledBack() {
-        format = 8;
-
-        judge(1, window(0).with("x").with("x"));
-
-        assertThat(numberedAlerts()).containsExactly("x FIRING");
-    }
-
-    @Test
     void theLastWindowBeforeAReturnRevivesNoPageIfItComesAfterTheNextHasEnded() {
         returnedAt = 98_000;
 
@@ -442,7 +432,7 @@ class RuleStateTest {
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
                 answer.build(),
-                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, format, false),
+                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, false),
                 RuleState.MAX_ALERTS);
     }
 

@@ -194,7 +194,7 @@ class TwoOutboxesTest {
         for (int left = seconds; left > 0; left--) {
             second++;
             send(east, true);
-            storedByWest.putAll(west.takeUnsaved(true));
+            storedByWest.putAll(west.takeUnsaved());
             send(west, takesWest);
         }
         return List.copyOf(changes);

@@ -71,7 +71,8 @@ public final class WorkloadOptions {
             description = "Add or delete this many queries a second during the run.")
     private int changesPerSecond;
 
-    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md). It is off
+    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/decisions/scaling.md). It is
+    // off
     // because queries are exact by default. Turn it on to measure that saving.
     @Option(names = "--bounded", description = "Register every query with \"live\": \"bounded\".")
     private boolean isBounded;

@@ -196,11 +196,6 @@ final class AlertingHub {
         }
 
         @Override
-        public int format() {
-            return real.format();
-        }
-
-        @Override
         public long time(Now now) {
             return real.time(now);
         }

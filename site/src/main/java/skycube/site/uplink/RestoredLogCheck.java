@@ -12,6 +12,7 @@ import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RefusedSpan;
 import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FrameMessage.StartWitnessed;
 import skycube.wire.LogHistory;
@@ -72,16 +73,14 @@ final class RestoredLogCheck {
         if (!(stored instanceof HubCheckResults inLog) || !(catalog.fleet().orElse(null) instanceof Fleet fleet)) {
             return;
         }
-        if (fleet.format() >= 9) {
-            noteRefusal(inLog, followers.containsAll(fleet.hubNames()), now);
-        }
+        noteRefusal(inLog, followers.containsAll(fleet.hubNames()), now);
         hasHeardAHub |=
                 inLog.hasHeardAHub() || !followers.isEmpty() || found.refused().isPresent();
         if (newestDoubtfulStartMillis == 0) {
             return;
         }
         List<Epoch> unchecked = inLog.uncheckedStarts(history, catalog);
-        if (!unchecked.isEmpty() && fleet.format() >= 9) {
+        if (!unchecked.isEmpty() && Feature.LOG_RULES_OF_FORMAT_9.isOnIn(fleet)) {
             boolean wentBack = witnessed.sealedBefore() > unchecked.getLast().sealedBefore()
                     && witnessed.sealedBefore() < newestDoubtfulStartMillis;
             found = found.with(new RestoredLogVerdict(0, wentBack ? witnessed.sealedBefore() : 0, witnessed));

@@ -74,7 +74,7 @@ class FleetStandingCheckTest {
         votes.apply(new VoteRequest.Accept(2, motion(2, FOUNDED)), fleet);
 
         var checkpoint = new ByteWriter();
-        votes.write(checkpoint, true);
+        votes.write(checkpoint);
         votes = VoterState.read(new ByteReader(checkpoint.toArray()));
 
         assertThat(reachesLog("fra", NOW + 1_000)).isFalse();

@@ -123,7 +123,7 @@ class UnnamedRetryTest {
     }
 
     @Test
-    void untilFormat9IsConfirmedTheLogForgetsAsSoonAsTheLastReleaseDoes() {
+    void aLogWhoseFleetHasFormat8ForgetsAnUnnamedBatchAfterTenMinutes() {
         Fleet fleet = Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1)
                 .withFormat(8);
         log.apply(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));

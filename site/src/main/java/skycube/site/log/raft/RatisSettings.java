@@ -53,7 +53,8 @@ final class RatisSettings {
     private static void setLog(RaftProperties properties) {
         // With this on, a follower would take requests while it still syncs the last. They would wait outside the log,
         // where votes do not see them, and that lost batches with receipts. Never turn it on: ConfirmationGuard orders
-        // the requests. At 200,000 records a second it gained nothing that showed (journal/bugs/0.1.0/receipt-after-vote.md).
+        // the requests. At 200,000 records a second it gained nothing that showed
+        // (journal/bugs/0.1.0/receipt-after-vote.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 8));
@@ -66,11 +67,13 @@ final class RatisSettings {
         Log.setPurgeGap(properties, 1);
         // With this on, a restarted node would know its commit index without a leader; that gain was not measured. It
         // is off because an entry for each advance of that index would double their number, and Ratis costs by the
-        // entry (journal/decisions/site-log.md). Turn it on only if nodes are ever to serve before they have heard a leader.
+        // entry (journal/decisions/site-log.md). Turn it on only if nodes are ever to serve before they have heard a
+        // leader.
         Log.setLogMetadataEnabled(properties, false);
         // With this on, the leader would push its snapshot to a follower that is too far behind; no gain was measured.
         // It is off because such a follower, once told, pulls and verifies just the files that it lacks
-        // (journal/bugs/0.1.0/replaced-disks-lose-segment.md). Turn it on only if record files become part of Ratis's snapshots.
+        // (journal/bugs/0.1.0/replaced-disks-lose-segment.md). Turn it on only if record files become part of Ratis's
+        // snapshots.
         Log.Appender.setInstallSnapshotEnabled(properties, false);
         // Admission is bounded before Ratis, by the size of the heap.
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));

@@ -8,6 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
+import skycube.wire.Feature;
 import skycube.wire.FrameMessage.StartWitnessed;
 import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
@@ -25,7 +26,7 @@ import skycube.wire.LogHistory.Epoch;
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
- * @param refused the newest loss for which a hub has refused the log. It is noted from format 9 on.
+ * @param refused the newest loss for which a hub has refused the log.
  */
 public record HubCheckResults(
         long regionsKnownThrough,
@@ -55,7 +56,7 @@ public record HubCheckResults(
      * log waits only after a start on known copies. So does one that has never heard a hub, since a new site must save while cut off.
      */
     public List<Epoch> uncheckedStarts(LogHistory history, Catalog catalog) {
-        if (catalog.fleet().filter(fleet -> fleet.format() >= 9).isPresent()) {
+        if (catalog.fleet().filter(Feature.LOG_RULES_OF_FORMAT_9::isOnIn).isPresent()) {
             return allUncheckedStarts(history);
         }
         return newestFirstSinceVerdict(history)
@@ -71,7 +72,9 @@ public record HubCheckResults(
      * @param followedStart the id of a start that needs no such wait, or 0
      */
     public long wouldPutOffBefore(LogHistory history, Catalog catalog, long followedStart) {
-        if (catalog.fleet().filter(fleet -> fleet.format() < 9).isEmpty()) {
+        if (catalog.fleet()
+                .filter(fleet -> !Feature.LOG_RULES_OF_FORMAT_9.isOnIn(fleet))
+                .isEmpty()) {
             return 0;
         }
         List<Epoch> unchecked = allUncheckedStarts(history);

@@ -23,6 +23,7 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
+import skycube.wire.Feature;
 import skycube.wire.FormatVersions;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
@@ -59,9 +60,9 @@ public final class LogState {
     private final ClientFingerprintTable fingerprints = new ClientFingerprintTable();
     private final LogDigests digests = new LogDigests();
     private VoterState votes = new VoterState();
-    private final Leases leases = new Leases(this::isFormat9);
-    private final RecentBodyDigests bodies =
-            new RecentBodyDigests(() -> isFormat9() ? Attempt.RETRY_WITHIN_MILLIS : RETRY_WITHIN_MILLIS_IN_FORMAT_8);
+    private final Leases leases = new Leases(this::hasRulesOfFormat9);
+    private final RecentBodyDigests bodies = new RecentBodyDigests(
+            () -> hasRulesOfFormat9() ? Attempt.RETRY_WITHIN_MILLIS : RETRY_WITHIN_MILLIS_IN_FORMAT_8);
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private HubCheckResults hubCheckResults = HubCheckResults.NONE;
@@ -199,7 +200,7 @@ public final class LogState {
         history.write(out.varint(epochTerm));
         fingerprints.write(out);
         hubCheckResults.write(out);
-        votes.write(out, isFormat9());
+        votes.write(out);
         digests.write(out);
         leases.write(out);
         bodies.write(out);
@@ -242,8 +243,8 @@ public final class LogState {
     }
 
     /** Nodes of two releases must apply an entry alike, so a rule changes only with the fleet's format. A new log has the newest. */
-    private boolean isFormat9() {
-        return catalog.fleet().map(fleet -> fleet.format() >= 9).orElse(true);
+    private boolean hasRulesOfFormat9() {
+        return catalog.fleet().map(Feature.LOG_RULES_OF_FORMAT_9::isOnIn).orElse(true);
     }
 
     private void remember(List<SignedEntry> entries, long clockMillis) {

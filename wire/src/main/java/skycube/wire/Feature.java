@@ -1,0 +1,23 @@
+package skycube.wire;
+
+/**
+ * A behaviour that an earlier release lacks, and that nodes may therefore use only once the fleet has confirmed the format that brought it.
+ * Until then a node stores and sends only what {@linkplain FormatVersions#WRITTEN the last release} can read.
+ */
+public enum Feature {
+    /**
+     * A site's log remembers unnamed batches for a day, lets a producer reuse the name of an ended lease, and puts off old records after
+     * every start on disks that may be old. These rules decide what a stored entry means, so a log whose fleet has format 8 keeps the earlier ones.
+     */
+    LOG_RULES_OF_FORMAT_9(9);
+
+    private final int format;
+
+    Feature(int format) {
+        this.format = format;
+    }
+
+    public boolean isOnIn(Fleet fleet) {
+        return fleet.format() >= format;
+    }
+}
