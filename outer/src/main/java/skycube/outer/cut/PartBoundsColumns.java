@@ -41,7 +41,7 @@ public final class PartBoundsColumns {
         }
     }
 
-    /** A query of the part's table that has those columns even at a hub of release 0.2, which does not load them. They are null there. */
+    /** A query of the part's table that always has those columns. They are null if the table was loaded without them, as a part that lags is. */
     static JsonNode queryOf(int part, List<String> columns, DuckDbSyntaxService syntax) {
         String nulls = columns.stream().map(name -> "NULL AS " + name).collect(Collectors.joining(", "));
         return syntax.parse("FROM %s AS %s UNION ALL BY NAME SELECT %s WHERE false"

@@ -2,14 +2,27 @@ package skycube.outer.hub;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import skycube.outer.cut.CutQuery;
 import skycube.wire.StoredQueryDecomposition;
 
-/** Turns a {@link CutQuery} into what the catalog stores with a standing query, and back. */
+/**
+ * Turns a {@link CutQuery} into what the catalog stores with a standing query, and back. The description is a JSON object with the
+ * record's members and a {@code version}. Hubs of every release ignore members that they do not know, so a version may only add some.
+ * {@code CutQueryCodecTest} holds a description of each version, and fails if a member is renamed.
+ */
 final class CutQueryCodec {
+    /** Release 0.2 wrote no version, and no {@code sureColumn}. */
+    static final int VERSION_OF_RELEASE_0_2 = 1;
+
+    /** Release 0.3 wrote no version either. */
+    static final int VERSION_OF_RELEASE_0_3 = 2;
+
+    static final int VERSION = 3;
+
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -18,28 +31,34 @@ final class CutQueryCodec {
     /** @param uploads one for each of the cut's tables */
     static StoredQueryDecomposition store(CutQuery cut, List<Long> uploads) {
         String description = JSON.<ObjectNode>valueToTree(cut)
+                .put("version", VERSION)
                 .without(List.of("parts", "warnings"))
                 .toString();
         return new StoredQueryDecomposition(cut.parts(), cut.hasOuter(), description, uploads);
     }
 
-    /** Whether release 0.2 has made it, which wrote no such member. */
-    static boolean isOfLastRelease(StoredQueryDecomposition stored) {
-        return !stored.description().contains("\"sureColumn\":");
+    static int versionOf(StoredQueryDecomposition stored) {
+        JsonNode description = read(stored, JsonNode.class);
+        boolean hasSureColumn = description.path("membership").has("sureColumn");
+        return description.path("version").asInt(hasSureColumn ? VERSION_OF_RELEASE_0_3 : VERSION_OF_RELEASE_0_2);
     }
 
     static CutQuery load(StoredQueryDecomposition stored) {
+        CutQuery cut = read(stored, CutQuery.class);
+        return new CutQuery(
+                stored.parts(),
+                cut.outer(),
+                cut.boundedOuter(),
+                cut.merges(),
+                cut.columns(),
+                cut.membership(),
+                cut.tables(),
+                List.of());
+    }
+
+    private static <T> T read(StoredQueryDecomposition stored, Class<T> type) {
         try {
-            CutQuery cut = JSON.readValue(stored.description(), CutQuery.class);
-            return new CutQuery(
-                    stored.parts(),
-                    cut.outer(),
-                    cut.boundedOuter(),
-                    cut.merges(),
-                    cut.columns(),
-                    cut.membership(),
-                    cut.tables(),
-                    List.of());
+            return JSON.readValue(stored.description(), type);
         } catch (JsonProcessingException e) {
             throw new IllegalStateException("a hub has signed a cut that this one cannot read", e);
         }

@@ -101,7 +101,9 @@ final class LastReleaseCutCheck {
     }
 
     private static boolean isOfLastRelease(QueryDefinition query) {
-        return query.cut().filter(CutQueryCodec::isOfLastRelease).isPresent();
+        return query.cut()
+                .filter(cut -> CutQueryCodec.versionOf(cut) == CutQueryCodec.VERSION_OF_RELEASE_0_2)
+                .isPresent();
     }
 
     private Optional<String> misreadForm(DuckDbSession session, QueryDefinition query) {

@@ -97,7 +97,7 @@ class CutsOfTheLastReleaseTest {
 
     private static QueryDefinition stored(String sql, String takenFor) throws InterruptedException {
         StoredQueryDecomposition cut = CutQueryCodec.store(Oracle.standingCut(takenFor), List.of());
-        String description = cut.description().replaceAll(",\"(sureColumn|hidesGroup)\":\\w+", "");
+        String description = cut.description().replaceAll(",\"(sureColumn|hidesGroup|version)\":\\w+", "");
         var old = new StoredQueryDecomposition(
                 cut.parts(), CutQueryCodec.load(cut).hasOuter(), description, List.of());
         return new QueryDefinition(
