@@ -21,7 +21,7 @@ final class PartitionLease {
     private final Duration delay;
     private final RetryingSender sender;
 
-    /** A site of release 0.2.0 does not tell, and most likely has the default. */
+    /** The site's default, until a reply has told. */
     private long producerWaitMillis = Duration.ofMinutes(15).toMillis();
 
     /** The most by which this machine's clock can be ahead of the site's. */

@@ -90,21 +90,6 @@ class EveryLineCountsOrIsKeptTest extends ShippingFixture {
     }
 
     @Test
-    void linesOfWhichAnOldSiteDoesNotTellAreKeptApartAndNeverDoubled() throws Exception {
-        write(log, 3_000);
-        site.rejects = line -> line.contains("7,");
-        site.namesAllRejected = false;
-        ship();
-
-        site.rejects = _ -> false;
-        resendsRejected = true;
-        ship();
-
-        assertThat(site.saved).doesNotHaveDuplicates().hasSize(2_800);
-        assertThat(keptLines(".*perhaps-saved.*")).containsAll(site.rejected.subList(100, 300));
-    }
-
-    @Test
     void aCrashBeforeTheCheckpointLeavesNoKeptLineTwice() throws Exception {
         write(log, 10);
         site.rejects = _ -> true;

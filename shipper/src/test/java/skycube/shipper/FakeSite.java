@@ -35,8 +35,6 @@ final class FakeSite implements RetryingSender.Destination {
     BooleanSupplier crashesAtMarks = () -> false;
 
     Predicate<String> rejects = line -> line.contains("skycube_unfit") || line.equals("{}");
-    /** A site of release 0.1.0 names only the first hundred rejected lines. */
-    boolean namesAllRejected = true;
     /** Why the site is out of service, if it is. */
     volatile String outOfService = "";
 
@@ -138,9 +136,6 @@ final class FakeSite implements RetryingSender.Destination {
                 .put("uncounted", uncounted)
                 .putObject("in_service")
                 .put("until", untilMillis);
-        if (!namesAllRejected) {
-            receipt.remove("rejected_lines");
-        }
         return new RetryingSender.Reply(saved.size() > before ? 200 : 400, receipt.toString(), 0);
     }
 

@@ -173,8 +173,8 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
     }
 
     /**
-     * @param ofSameNumber the receipt of the other body that was saved under this number. It is null for an older number, and from a node
-     *     of release 0.2. The intake replaces its bad lines by those that the present body would have had.
+     * @param ofSameNumber the receipt of the other body that was saved under this number. It is null for an older number.
+     *     The intake replaces its bad lines by those that the present body would have had.
      */
     record Conflict(long newestSequence, @Nullable Receipt ofSameNumber) implements Outcome {
         public Conflict(long newestSequence) {

@@ -22,15 +22,14 @@ public final class ReceiptLineOutcomes {
     public record Fate(Kind kind, String reason) {}
 
     private static final Fate COUNTS = new Fate(Kind.COUNTS, "");
-    private static final Fate UNKNOWN =
-            new Fate(Kind.UNKNOWN, "the site's release does not say which lines of the batch count");
+    private static final Fate UNKNOWN = new Fate(
+            Kind.UNKNOWN,
+            "some lines of its batch are outside the site's time in service, and its own time cannot be read");
 
     private final BatchVerdict.Receipt receipt;
     private final List<byte[]> bodyLines;
     private final TreeMap<Integer, String> errors;
     private final BitSet rejected;
-    /** Whether that is every rejected line. */
-    private final boolean isComplete;
 
     public ReceiptLineOutcomes(byte[] body, BatchVerdict.Receipt receipt) {
         this.receipt = receipt;
@@ -42,7 +41,6 @@ public final class ReceiptLineOutcomes {
                 rejected.set(index + 1);
             }
         }
-        isComplete = rejected.cardinality() >= receipt.rejectedCount();
     }
 
     /** @param number counts from 1 */
@@ -56,16 +54,13 @@ public final class ReceiptLineOutcomes {
             return new Fate(
                     Kind.DOES_NOT_COUNT, misfit.orElseGet(() -> errors.getOrDefault(number, "the site rejected it")));
         }
-        if (!isComplete && errors.ceilingKey(number) == null) {
-            return UNKNOWN;
-        }
         return receipt.hasUncounted() ? byTimeInService(line) : COUNTS;
     }
 
     private Fate byTimeInService(byte[] record) {
         return LineFormat.json()
                 .millisOfLine(record)
-                .flatMap(receipt::counts)
+                .map(receipt::counts)
                 .map(counts -> counts
                         ? COUNTS
                         : new Fate(Kind.DOES_NOT_COUNT, "its time is outside the site's time in service"))

@@ -2,7 +2,6 @@ package skycube.shipper.delivery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** What a site has made of a batch. */
@@ -37,7 +36,6 @@ public sealed interface BatchVerdict {
             return errors;
         }
 
-        /** A site of release 0.1.0 names only the first hundred. */
         public BitSet rejectedLines() {
             var lines = new BitSet();
             errors().keySet().forEach(lines::set);
@@ -52,14 +50,12 @@ public sealed interface BatchVerdict {
             return json.path("uncounted").asLong() > 0;
         }
 
-        /** Whether a saved record with that time counts. A site of release 0.1.0 does not tell. */
-        public Optional<Boolean> counts(long millis) {
+        /** Whether a saved record with that time counts. Only a receipt that {@link #hasUncounted} tells. */
+        public boolean counts(long millis) {
             JsonNode service = json.path("in_service");
             long booked = Math.max(millis, sealedBeforeMillis());
-            return service.isObject()
-                    ? Optional.of(booked >= service.path("since").asLong(0)
-                            && booked < service.path("until").asLong(Long.MAX_VALUE))
-                    : Optional.empty();
+            return booked >= service.path("since").asLong(0)
+                    && booked < service.path("until").asLong(Long.MAX_VALUE);
         }
     }
 }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -87,10 +86,10 @@ public final class UnsequencedRequestOutcomes implements Closeable {
     /**
      * Completes once the request has ended, or at once if it is not under way at this node.
      *
-     * @param syntax the reply is false if the request had another. A node of release 0.2 gives none.
+     * @param syntax the reply is false if the request had another.
      */
-    public synchronized CompletableFuture<Boolean> hasFailedHere(long id, OptionalLong syntax) {
-        return requests.get(id) instanceof Request request && syntax.orElse(request.syntax) == request.syntax
+    public synchronized CompletableFuture<Boolean> hasFailedHere(long id, long syntax) {
+        return requests.get(id) instanceof Request request && syntax == request.syntax
                 ? request.hasFailed.copy()
                 : CompletableFuture.completedFuture(false);
     }
@@ -100,7 +99,7 @@ public final class UnsequencedRequestOutcomes implements Closeable {
         String owner = nodes.get((int) (id & ((1 << NODE_BITS) - 1)) % nodes.size());
         return peers.get(owner) instanceof Peer peer
                 ? ask(peer, id, syntax, elapsedMillis.getAsLong() + MAX_WAIT_MILLIS)
-                : hasFailedHere(id, OptionalLong.of(syntax));
+                : hasFailedHere(id, syntax);
     }
 
     private CompletableFuture<Boolean> ask(Peer peer, long id, long syntax, long deadline) {

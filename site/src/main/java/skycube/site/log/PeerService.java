@@ -41,8 +41,7 @@ record PeerService(LogComponents parts, DiskHealthTracker diskHealth, CommandRou
             case CONFIGURE -> commands.proposeSettings(SiteSettings.read(in));
             case ATTEMPT ->
                 parts.attempts
-                        .hasFailedHere(
-                                in.fixed(), in.remaining() > 0 ? OptionalLong.of(in.fixed()) : OptionalLong.empty())
+                        .hasFailedHere(in.fixed(), in.fixed())
                         .thenApply(failed -> new ByteWriter().flag(failed).toArray());
             case SCHEMA -> CompletableFuture.completedFuture(SchemaFormat.encode(parts.config.schema()));
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);

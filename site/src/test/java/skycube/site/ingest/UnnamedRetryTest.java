@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,10 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Digest;
 import skycube.cube.Schema;
-import skycube.site.SiteLog.Attempt;
-import skycube.site.SiteLog.EqualBodies;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
@@ -142,29 +138,6 @@ class UnnamedRetryTest {
 
         mapping = "";
         assertThat(send("c", "edge", true)).isEqualTo(first);
-    }
-
-    @Test
-    void aNodeOfTheLastReleaseRecognisesARetryOfWhatThisOneTook() throws IOException {
-        mapping = "domain=default b.example";
-        send("a", "edge", false);
-        var body = new DecodedBody(
-                new ByteArrayInputStream(GOOD.getBytes(UTF_8)),
-                BodyCompression.IDENTITY,
-                DecodedBody.MAX_BYTES,
-                new RequestMemoryBudget(0).new Share());
-        var retry = new Submission(
-                null, new NdjsonReader(Schema.CDN).read(body, NOW).batch(), List.of(), 0);
-
-        Outcome outcome = append(retry.withAttempt(new Attempt(1, Digest.of(body.hash() + " edge"), 0, 0)))
-                .join();
-
-        assertThat(outcome)
-                .isInstanceOfSatisfying(
-                        EqualBodies.class,
-                        equal -> assertThat(attempts.get("a")
-                                        .hasFailedHere(equal.attempts().getFirst(), OptionalLong.empty()))
-                                .isCompletedWithValue(true));
     }
 
     @Test
@@ -344,7 +317,7 @@ class UnnamedRetryTest {
                 return CompletableFuture.failedFuture(new IOException("no way"));
             }
             beforeAsking.run();
-            CompletableFuture<Boolean> answer = attempts.get(name).hasFailedHere(id, OptionalLong.of(syntax));
+            CompletableFuture<Boolean> answer = attempts.get(name).hasFailedHere(id, syntax);
             afterAsking.run();
             return answer;
         }
