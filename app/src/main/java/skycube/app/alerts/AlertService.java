@@ -13,15 +13,13 @@ import skycube.app.link.LinkLoop;
 import skycube.app.topology.AlertmanagerUrl;
 import skycube.hub.alerts.Alerting;
 import skycube.hub.alerts.AnswerFeed;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 
 /** Gives a hub's {@link Alerting} its turns, its workers and its senders. They last as long as the process. */
 public final class AlertService {
     private static final Duration TURN_GAP = Duration.ofMillis(200);
     private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
-
-    /** Alerts may take this part of the heap. */
-    private static final long HEAP_DIVISOR = 16;
 
     private final Alerting alerting;
     private final List<AlertmanagerSender> senders;
@@ -34,7 +32,7 @@ public final class AlertService {
                 store,
                 new Alerting.Workers(threads("alerts-", 2), threads("large-alerts-", 1), threads("alert-store-", 1)),
                 urls.size(),
-                Runtime.getRuntime().maxMemory() / HEAP_DIVISOR,
+                HeapShare.ALERTS.ofThisProcess(),
                 SystemClock::now);
         URI self = node.topology().url(node.topology().httpOf(node.name()));
         senders = IntStream.range(0, urls.size())

@@ -2,6 +2,7 @@ package skycube.app.http;
 
 import java.time.Duration;
 import skycube.app.ProcessLimits;
+import skycube.hub.model.HeapShare;
 
 /**
  * What an HTTP port may hold, and for how long. Room is counted in ordinary connections; one with long headers, a body
@@ -28,9 +29,9 @@ public record HttpLimits(
     /** The three kinds together get under half of the heap, and 11 in 16 of the open files. */
     public static HttpLimits of(ProcessLimits process) {
         return new HttpLimits(
-                Math.min(4_096, process.connections(CONNECTION_BYTES, 8, 8)),
-                Math.min(4_096, process.connections(CONNECTION_BYTES, 16, 16)),
-                process.connections(CONNECTION_BYTES, 4, 2),
+                Math.min(4_096, process.connections(CONNECTION_BYTES, HeapShare.HTTP_STRANGERS, 8)),
+                Math.min(4_096, process.connections(CONNECTION_BYTES, HeapShare.HTTP_IDLE, 16)),
+                process.connections(CONNECTION_BYTES, HeapShare.HTTP_REQUESTS, 2),
                 Duration.ofSeconds(30),
                 Duration.ofSeconds(90),
                 Duration.ofSeconds(120));

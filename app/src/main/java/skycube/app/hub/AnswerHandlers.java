@@ -17,6 +17,7 @@ import skycube.cube.WindowSeries;
 import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.hub.model.HeapShare;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
@@ -26,8 +27,7 @@ import skycube.wire.QueryDefinition;
 final class AnswerHandlers {
 
     /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
-    private static final long MAX_SCRAPE_LENGTH =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+    private static final long MAX_SCRAPE_LENGTH = Math.min(64 << 20, HeapShare.SCRAPE.ofThisProcess());
 
     private static final int MAX_LARGE_SCRAPES = 3;
     private static final int SCRAPE_WAIT_SECONDS = 5;

@@ -25,6 +25,7 @@ import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
@@ -67,7 +68,7 @@ record HubProcess(HttpServer http) {
 
         var pages = AnswerPages.start(
                 hub::schema,
-                Runtime.getRuntime().maxMemory() / 4,
+                HeapShare.CURSORS.ofThisProcess(),
                 node.data().path().resolve("cursors"));
         SqlWarmUp.start(sql, addresses.postgres().isPresent());
         var http = node.serve(HubRoutes.of(node, sql, pages, alerts.reports(), directory::byPeer));
@@ -115,7 +116,7 @@ record HubProcess(HttpServer http) {
                 new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
-                runtime.maxMemory() / 4,
+                HeapShare.WINDOW_TOTALS.ofThisProcess() / 2,
                 HubCapacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(node.isFromFirstRelease()),
                 wakingUp(loop, threadsNamed("decoder-")));
@@ -138,7 +139,7 @@ record HubProcess(HttpServer http) {
     private static DecodingLimit decodingLimit(long heapBytes) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         return new DecodingLimit(
-                Math.max(heapBytes / 4, LEAST_DECODING_BYTES),
+                Math.max(HeapShare.DECODING.of(heapBytes), LEAST_DECODING_BYTES),
                 MAX_DECODING_MILLIS,
                 () -> threads.getCurrentThreadCpuTime() / 1_000_000,
                 DecodingHeapCheck.ofThisProcess());

@@ -9,6 +9,7 @@ import skycube.app.answers.QuotaEnforcer;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.model.HeapShare;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeSqlRunner;
 import skycube.outer.ReaderScope;
@@ -45,7 +46,7 @@ record OuterSqlComponents(
                 questions,
                 answers,
                 hubCaller.hub().derivedFinals(),
-                Runtime.getRuntime().maxMemory() / 16);
+                HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
         OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
         var quotas = new QuotaEnforcer(
                 (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);

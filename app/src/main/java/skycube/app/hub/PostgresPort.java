@@ -13,6 +13,7 @@ import skycube.app.security.Tls;
 import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
+import skycube.hub.model.HeapShare;
 import skycube.postgres.PostgresServer;
 import skycube.postgres.QueryBackend;
 
@@ -50,9 +51,9 @@ record PostgresPort(PostgresServer server) {
                 .map(grant -> new QueryBackend.Access(grant.owner(), new PostgresQueryAdapter(sql, grant, audit)));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
-                Math.min(1_024, process.connections(STRANGER_BYTES, 32, 32)),
-                Math.min(1_024, process.connections(SESSION_BYTES, 8, 16)),
-                process.heapBytes() / 8);
+                Math.min(1_024, process.connections(STRANGER_BYTES, HeapShare.POSTGRES_STRANGERS, 32)),
+                Math.min(1_024, process.connections(SESSION_BYTES, HeapShare.POSTGRES_SESSIONS, 16)),
+                HeapShare.POSTGRES_RESULTS.of(process.heapBytes()));
         try {
             var server = new PostgresServer(
                     address.resolve(), node.credentials().httpsTls().map(Tls::context), login, limits);

@@ -16,13 +16,14 @@ import skycube.app.SystemClock;
 import skycube.app.security.Identity;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
+import skycube.hub.model.HeapShare;
 import skycube.wire.ConnectionLimit;
 
 /** A hub's link port. The endpoint hears of a connection only once its peer has proved its name and sent a message. */
 public final class LinkListener implements AutoCloseable {
     /** Beyond this the oldest handshake is dropped, so strangers who hold sockets open cannot keep sites out. */
     private static final int MAX_HANDSHAKES =
-            Math.min(1_024, ProcessLimits.current().connections(64 << 10, 16, 16));
+            Math.min(1_024, ProcessLimits.current().connections(64 << 10, HeapShare.LINK_HANDSHAKES, 16));
 
     private static final int ACCEPT_QUEUE = 1_024;
     private static final long ACCEPT_PAUSE_MILLIS = 100;

@@ -11,6 +11,7 @@ import skycube.cube.NumberedKeySet;
 import skycube.hub.asks.DecidingGroups;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
 
 /**
@@ -43,9 +44,9 @@ final class EvaluationBudget {
     private long trimmedAt = Now.LONG_AGO;
 
     EvaluationBudget(HubCapacity capacity) {
-        workBytes = capacity.heapBytes() / 6;
-        keptBytes = capacity.heapBytes() / 4;
-        orderBytes = capacity.heapBytes() / 16;
+        workBytes = HeapShare.EVALUATIONS.of(capacity.heapBytes());
+        keptBytes = HeapShare.KEPT_ANSWERS.of(capacity.heapBytes());
+        orderBytes = HeapShare.ORDERS.of(capacity.heapBytes());
     }
 
     /** What the names in one site's orders may take. */

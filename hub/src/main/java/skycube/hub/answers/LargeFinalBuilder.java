@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.BrokenRunException;
 import skycube.hub.tails.TailFetcher;
@@ -68,7 +69,7 @@ final class LargeFinalBuilder {
         this.isBlocked = isBlocked;
         this.onFinal = onFinal;
         tasksAtOnce = Math.clamp(heapBytes / HEAP_BYTES_PER_TASK, 2, MOST_TASKS);
-        outputBytes = Math.clamp(heapBytes / 256, LEAST_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
+        outputBytes = Math.clamp(HeapShare.MERGED_ROWS.of(heapBytes), LEAST_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.Deque;
 import skycube.hub.ledger.OutgoingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.HeapShare;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
 import skycube.wire.StatelessValueCodec;
@@ -22,7 +23,7 @@ final class SiteTotalsSender {
 
     SiteTotalsSender(WindowStore windowStore, long heapBytes) {
         this.windowStore = windowStore;
-        maxHeldBytes = heapBytes / 16;
+        maxHeldBytes = HeapShare.PEER_COPIES.of(heapBytes);
     }
 
     /** A new request for the same totals means that the other hub has given up the last. */

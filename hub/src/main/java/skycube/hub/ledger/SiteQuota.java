@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 
 /**
@@ -52,7 +53,7 @@ final class SiteQuota {
 
     SiteQuota(long heapBytes, Store store) {
         this.store = store;
-        maxHeapBytes = Math.max(heapBytes, LEAST_HEAP_BYTES) / 2;
+        maxHeapBytes = HeapShare.WINDOW_TOTALS.of(Math.max(heapBytes, LEAST_HEAP_BYTES));
     }
 
     void add(String site, Usage more) {

@@ -17,6 +17,7 @@ import skycube.cube.ViewShape;
 import skycube.hub.ledger.SiteQuota.Usage;
 import skycube.hub.ledger.WindowStore.Arrival;
 import skycube.hub.ledger.WindowStore.News;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Report;
@@ -168,7 +169,7 @@ final class ViewReportApplier {
         windowTotals.rewriteIfLong(SMALL_SITE_TOTALS_BYTES, shared.changes);
         if (windowTotals.isLong()) {
             synchronized (shared) {
-                windowTotals.rewriteIfLong(shared.heapBytes / 16, shared.changes);
+                windowTotals.rewriteIfLong(HeapShare.WINDOW_STEP.of(shared.heapBytes), shared.changes);
             }
         }
     }

@@ -25,6 +25,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Now;
 import skycube.cube.ViewShape;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
@@ -93,8 +94,8 @@ final class WindowCache {
 
     /** @param heapBytes the hub's, of which the window cache may take half */
     WindowCache(Store store, WorkerPool workerPool, long heapBytes, Now start) {
-        maxHeapBytes = heapBytes / 2;
-        stepBytes = heapBytes / 16;
+        maxHeapBytes = HeapShare.WINDOW_TOTALS.of(heapBytes);
+        stepBytes = HeapShare.WINDOW_STEP.of(heapBytes);
         this.store = store;
         this.workerPool = workerPool;
         now = start.elapsed();

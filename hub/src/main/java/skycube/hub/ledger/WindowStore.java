@@ -21,6 +21,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
@@ -255,7 +256,7 @@ public final class WindowStore {
      */
     public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
         return Optional.ofNullable(windowCache.find(id))
-                .flatMap(windowTotals -> windowTotals.copyOf(site, heapBytes / 6));
+                .flatMap(windowTotals -> windowTotals.copyOf(site, HeapShare.EVALUATIONS.of(heapBytes)));
     }
 
     /** Syncs what it has learned. Empty if the copy is ahead of this hub's totals, and must be offered again later. */
@@ -328,7 +329,7 @@ public final class WindowStore {
     }
 
     private AtomicWrite newWrite() {
-        return new AtomicWrite(store, heapBytes / 32);
+        return new AtomicWrite(store, HeapShare.STORE_WRITE.of(heapBytes));
     }
 
     /** A window that only this site had goes too. */

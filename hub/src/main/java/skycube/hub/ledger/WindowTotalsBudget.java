@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 
@@ -98,7 +99,7 @@ final class WindowTotalsBudget {
      * have stopped growing, and leave memory when it is short.
      */
     private void limitBytes(List<WindowTotals> suspects, List<WindowTotals> all) {
-        long limit = Math.min(capacity.heapBytes() / 2, store.freeBytes() / DISK_DIVISOR);
+        long limit = Math.min(HeapShare.WINDOW_TOTALS.of(capacity.heapBytes()), store.freeBytes() / DISK_DIVISOR);
         Predicate<WindowTotals> counts =
                 windowTotals -> windowTotals.isOpen() || windowTotals.memoryBytes() > limit / LARGE_DIVISOR;
         LongSummaryStatistics held =

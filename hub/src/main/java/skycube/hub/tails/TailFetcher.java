@@ -13,6 +13,7 @@ import skycube.cube.Now;
 import skycube.hub.ledger.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.TailRoutes;
+import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 import skycube.wire.TailMessage;
 import skycube.wire.TailMessage.TailPage;
@@ -49,7 +50,7 @@ public final class TailFetcher {
         this.disk = disk;
         this.links = links;
         store = new TailStore(disk, logs);
-        creditBytes = Math.min(MAX_CREDIT_BYTES, heapBytes / 32);
+        creditBytes = Math.min(MAX_CREDIT_BYTES, HeapShare.TAIL_PAGES.of(heapBytes));
     }
 
     public TailStore store() {
