@@ -14,7 +14,9 @@ enum Escapes {
     /** As nginx and Varnish do. */
     BACKSLASH('\\', "\\\\(?:(?:x|u00)(\\p{XDigit}{2})|[\"\\\\bfnrt])"),
     /** As HAProxy does. */
-    HASH('#', "#(\\p{XDigit}{2})");
+    HASH('#', "#(\\p{XDigit}{2})"),
+    /** As CloudFront does, for all but printable ASCII, and for {@code "#%'<>[\]^`{|}~}. It never writes others, such as {@code %2F}. */
+    PERCENT('%', "(?i)%([0189A-F]\\p{XDigit}|2[02357]|3[CE]|5[B-E]|60|7[B-F])");
 
     private final char lead;
     private final Pattern escape;

@@ -7,16 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a record of a line's fields. A request counts although it lacks a value, which is then null. */
-record FieldMapping(List<Column> columns) {
+record FieldMapping(List<Column> columns, RequestCondition condition) {
     static final String TIME = "ts";
 
     /** A site rejects longer text. A request that has such a value counts without it. */
     private static final int MAX_TEXT_BYTES = 16_384;
 
-    record Source(Unit unit, List<String> fields) {}
+    /** @param needsAll whether it has a value only if each of its fields has one */
+    record Source(Unit unit, List<String> fields, boolean needsAll) {}
 
     /**
      * It takes the first source that has a value, or else the default.
@@ -34,10 +36,9 @@ record FieldMapping(List<Column> columns) {
     }
 
     Set<String> fields() {
-        return columns.stream()
-                .flatMap(column -> column.sources.stream())
-                .flatMap(source -> source.fields.stream())
-                .collect(Collectors.toSet());
+        Stream<String> ofColumns =
+                columns.stream().flatMap(column -> column.sources.stream()).flatMap(source -> source.fields.stream());
+        return Stream.concat(ofColumns, condition.fields()).collect(Collectors.toSet());
     }
 
     ParsedLine apply(LineLayout.Fields line) {
@@ -53,7 +54,8 @@ record FieldMapping(List<Column> columns) {
             json.append(json.isEmpty() ? "{\"" : ",\"").append(column.name).append("\":");
             append(value == null ? column.otherwise : value, json);
         }
-        return new ParsedLine.Request(json.append('}').toString().getBytes(UTF_8));
+        byte[] record = json.append('}').toString().getBytes(UTF_8);
+        return condition.holdsFor(line) ? new ParsedLine.Request(record) : new ParsedLine.NoRequest(record);
     }
 
     private long expectedColumns() {
@@ -76,7 +78,7 @@ record FieldMapping(List<Column> columns) {
                     texts.add(text);
                 }
             }
-            Object value = texts.isEmpty() ? "" : source.unit.read(texts);
+            Object value = texts.size() < (source.needsAll ? source.fields.size() : 1) ? "" : source.unit.read(texts);
             if (value instanceof String text ? !text.isEmpty() && fits(text) : (Long) value >= 0) {
                 return value;
             }

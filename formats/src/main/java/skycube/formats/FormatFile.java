@@ -21,7 +21,7 @@ final class FormatFile {
 
     private static final Pattern SETTING = Pattern.compile("((?:column )?\\w+)\\s*=\\s*(.+)");
     private static final Pattern DEFAULT = Pattern.compile("(^|\\|)\\s*default\\s");
-    private static final Set<String> NOT_COLUMNS = Set.of("layout", "escapes", "skip", "envelope", "delay");
+    private static final Set<String> NOT_COLUMNS = Set.of("layout", "escapes", "skip", "only_if", "envelope", "delay");
 
     /** With the time between a lease's renewals, a longer delay would make a site name the shipper as silent. */
     private static final int MAX_DELAY_SECONDS = 12;
@@ -30,13 +30,24 @@ final class FormatFile {
     /** The columns for which the layout must have a field. */
     private final Set<String> required = new HashSet<>(Set.of(FieldMapping.TIME));
 
+    /** Those of {@link #NOT_COLUMNS} that the user has written. */
+    private final Set<String> usersSettings = new HashSet<>();
+
+    private final StockFormats stock;
+
     FormatFile(String text) {
+        this(text, StockFormats.PRESENT);
+    }
+
+    FormatFile(String text, StockFormats stock) {
+        this.stock = stock;
         add(text);
     }
 
     /** A stock format serves many layouts, so none of them need have all its columns. */
-    static FormatFile ofStock(String text) {
-        var file = new FormatFile(text);
+    static FormatFile ofStock(String text, StockFormats stock) {
+        var file = new FormatFile(text, stock);
+        file.usersSettings.clear();
         file.required.retainAll(Set.of(FieldMapping.TIME));
         return file;
     }
@@ -58,10 +69,11 @@ final class FormatFile {
     void set(String name, String value) {
         if (NOT_COLUMNS.contains(name)) {
             settings.put(name, value);
+            usersSettings.add(name);
         } else if (!name.equals("like")) {
             setColumn(name.replace(COLUMN, ""), value);
         } else if (List.of(FormatResolver.STOCK.split(", ", -1)).contains(value)) {
-            FormatResolver.read(value).settings.forEach(settings::putIfAbsent);
+            FormatResolver.read(value, stock).settings.forEach(settings::putIfAbsent);
         } else {
             throw new FormatException("like must name one of " + FormatResolver.STOCK);
         }
@@ -78,16 +90,26 @@ final class FormatFile {
         if (!settings.containsKey(COLUMN + FieldMapping.TIME)) {
             throw new FormatException("it does not say where ts comes from");
         }
-        var asWritten = new FieldMapping(settings.entrySet().stream()
-                .filter(setting -> setting.getKey().startsWith(COLUMN))
-                .map(setting -> column(setting.getKey().substring(COLUMN.length()), setting.getValue()))
-                .toList());
+        var asWritten = new FieldMapping(
+                settings.entrySet().stream()
+                        .filter(setting -> setting.getKey().startsWith(COLUMN))
+                        .map(setting -> column(setting.getKey().substring(COLUMN.length()), setting.getValue()))
+                        .toList(),
+                settings.get("only_if") instanceof String text
+                        ? RequestCondition.parse(text)
+                        : RequestCondition.ALWAYS);
         LineLayout layout = layout(asWritten.fields());
-        var mapping = new FieldMapping(asWritten.columns().stream()
-                .map(column -> fitted(column, layout))
-                .toList());
+        var mapping = new FieldMapping(
+                asWritten.columns().stream()
+                        .map(column -> fitted(column, layout))
+                        .toList(),
+                asWritten.condition().readableBy(layout));
+        if (usersSettings.contains("only_if") && mapping.condition().choices().isEmpty()) {
+            throw new FormatException("the layout has no field for only_if = " + settings.get("only_if"));
+        }
         Optional<LinePattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
-        var format = new MappedFormat(settings.toString(), layout, skip, mapping, delay());
+        var format =
+                new MappedFormat(settings.toString(), layout, usersSettings.contains("layout"), skip, mapping, delay());
         return settings.get("envelope") instanceof String member ? new JsonWrappedFormat(member, format) : format;
     }
 
@@ -112,14 +134,14 @@ final class FormatFile {
 
     private LineLayout layout(Set<String> fields) {
         String[] words = (settings.getOrDefault("layout", "") + " ").split(" ", 2);
+        Escapes escapes = named(Escapes.values(), settings.getOrDefault("escapes", "none"));
         return switch (words[0]) {
             case "json" -> new JsonLayout(fields);
             case "nginx" -> new NginxLineParser(words[1]);
-            case "tabs" -> new W3cExtendedLayout(words[1]);
-            case "regex" ->
-                new RegexLayout(
-                        pattern(words[1].strip()), named(Escapes.values(), settings.getOrDefault("escapes", "none")));
-            default -> throw new FormatException("layout must begin with json, nginx, tabs or regex");
+            case "tabs" -> new W3cExtendedLayout(words[1], escapes, Optional.empty());
+            case "tabs-or-json" -> new W3cExtendedLayout(words[1], escapes, Optional.of(new JsonLayout(fields)));
+            case "regex" -> new RegexLayout(pattern(words[1].strip()), escapes);
+            default -> throw new FormatException("layout must begin with json, nginx, tabs, tabs-or-json or regex");
         };
     }
 
@@ -127,7 +149,11 @@ final class FormatFile {
         var sources = new ArrayList<FieldMapping.Source>();
         Object otherwise = null;
         for (String choice : choices.split("\\|", -1)) {
-            String[] words = choice.strip().split("\\s+", 2);
+            boolean needsAll = choice.strip().matches("all\\s.*");
+            String[] words = choice.strip()
+                    .substring(needsAll ? "all".length() : 0)
+                    .strip()
+                    .split("\\s+", 2);
             if (words.length < 2) {
                 throw new FormatException(name + " needs a unit and a field, as in `text host`");
             } else if (words[0].equals("default")) {
@@ -138,8 +164,8 @@ final class FormatFile {
                 throw new FormatException(
                         "a comment needs a line of its own, but found %s = %s".formatted(name, choices));
             } else {
-                sources.add(
-                        new FieldMapping.Source(named(Unit.values(), words[0]), List.of(words[1].split("\\s+", -1))));
+                sources.add(new FieldMapping.Source(
+                        named(Unit.values(), words[0]), List.of(words[1].split("\\s+", -1)), needsAll));
                 otherwise = sources.getLast().unit().usualDefault();
             }
         }

@@ -3,16 +3,14 @@ package skycube.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Finds the format that a shipper's arguments name. The stock ones are {@link FormatFile}s beside this class. */
+/** Finds the format that a shipper's arguments name. */
 public final class FormatResolver {
     public static final String STOCK =
             "nginx, nginx-combined, nginx-json, caddy, envoy, envoy-json, traefik, haproxy, varnish, cloudfront, cloudflare, fastly, akamai";
@@ -25,10 +23,15 @@ public final class FormatResolver {
      * @param extras more columns, each with the field whose text it takes
      */
     public static LineFormat of(String name, Optional<String> logFormat, Map<String, String> extras) {
+        return of(name, logFormat, extras, StockFormats.PRESENT);
+    }
+
+    public static LineFormat of(
+            String name, Optional<String> logFormat, Map<String, String> extras, StockFormats stock) {
         if (name.equalsIgnoreCase("json")) {
-            return logFormat.isEmpty() && extras.isEmpty() ? LineFormat.json() : of("nginx", logFormat, extras);
+            return logFormat.isEmpty() && extras.isEmpty() ? LineFormat.json() : of("nginx", logFormat, extras, stock);
         }
-        FormatFile file = read(name);
+        FormatFile file = read(name, stock);
         logFormat.ifPresent(text -> file.set("layout", "nginx " + text));
         extras.forEach((column, field) -> file.setColumn(column, "text " + field.replace("$", "")));
         return file.toFormat();
@@ -47,12 +50,11 @@ public final class FormatResolver {
         return file.toFormat();
     }
 
-    static FormatFile read(String name) {
-        String resource = name.toLowerCase(Locale.ROOT) + ".format";
-        try (InputStream stock = name.matches("[\\w-]+") ? FormatResolver.class.getResourceAsStream(resource) : null) {
-            return stock != null
-                    ? FormatFile.ofStock(new String(stock.readAllBytes(), UTF_8))
-                    : new FormatFile(new String(Files.readAllBytes(Path.of(name)), UTF_8));
+    static FormatFile read(String name, StockFormats stock) {
+        try {
+            return stock.textOf(name).orElse(null) instanceof String text
+                    ? FormatFile.ofStock(text, stock)
+                    : new FormatFile(new String(Files.readAllBytes(Path.of(name)), UTF_8), stock);
         } catch (IOException _) {
             throw new FormatException("%s is no file that can be read, and none of json, %s".formatted(name, STOCK));
         }

@@ -41,6 +41,11 @@ final class JsonWrappedFormat implements LineFormat {
     }
 
     @Override
+    public boolean hasUsersLayout() {
+        return content.hasUsersLayout();
+    }
+
+    @Override
     public boolean contradictsOwnNames() {
         return content.contradictsOwnNames();
     }

@@ -82,6 +82,11 @@ public interface LineFormat {
                 .toList());
     }
 
+    /** Whether its user has given it the layout, rather than taken a stock format's. */
+    default boolean hasUsersLayout() {
+        return false;
+    }
+
     /** Whether it has seen a header without which its lines would fit the format all the same, and be misread. */
     default boolean contradictsOwnNames() {
         return false;
@@ -135,9 +140,9 @@ public interface LineFormat {
         return parseText(text);
     }
 
-    /** Whether a site might save the line. It saves none without a time, such as a header or a blank line. */
+    /** Whether the line is that of a request, and so has a time. A header or a blank line is not. */
     default boolean hasRecord(byte[] line) {
-        return parse(line) instanceof ParsedLine.Request;
+        return !recordOf(line).isEmpty();
     }
 
     /** The text of the line's time, if it has one. */
@@ -167,8 +172,12 @@ public interface LineFormat {
         }
     }
 
-    /** Has a character for each byte, and is empty if the line is no request. */
+    /** Has a character for each byte, and is empty if the line is no request. A CDN's inner request has one too. */
     private String recordOf(byte[] line) {
-        return parse(line) instanceof ParsedLine.Request(byte[] json) ? new String(json, ISO_8859_1) : "";
+        return switch (parse(line)) {
+            case ParsedLine.Request(byte[] json) -> new String(json, ISO_8859_1);
+            case ParsedLine.NoRequest(byte[] json) -> new String(json, ISO_8859_1);
+            case ParsedLine.Misfit _ -> "";
+        };
     }
 }

@@ -16,7 +16,12 @@ import java.util.stream.Collectors;
  * @param skip matches the lines that a server writes beside its requests
  */
 record MappedFormat(
-        String description, LineLayout layout, Optional<LinePattern> skip, FieldMapping mapping, Duration delay)
+        String description,
+        LineLayout layout,
+        boolean hasUsersLayout,
+        Optional<LinePattern> skip,
+        FieldMapping mapping,
+        Duration delay)
         implements LineFormat {
     private static final Pattern WORD = Pattern.compile("\\w{2,}");
 
@@ -45,7 +50,7 @@ record MappedFormat(
 
     @Override
     public LineFormat fresh() {
-        return new MappedFormat(description, layout.fresh(), skip, mapping, delay);
+        return new MappedFormat(description, layout.fresh(), hasUsersLayout, skip, mapping, delay);
     }
 
     @Override

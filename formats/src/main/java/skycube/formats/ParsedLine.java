@@ -19,6 +19,14 @@ public sealed interface ParsedLine {
         }
     }
 
-    /** A blank line or a header. There is nothing in it to count or to keep. */
-    record NoRequest() implements ParsedLine {}
+    /**
+     * A blank line, a header, a server's message or a CDN's inner request. There is nothing in it to count or to keep.
+     *
+     * @param json the record of an inner request, and otherwise empty. It helps to recognise the line's file.
+     */
+    record NoRequest(byte[] json) implements ParsedLine {
+        public NoRequest() {
+            this(new byte[0]);
+        }
+    }
 }

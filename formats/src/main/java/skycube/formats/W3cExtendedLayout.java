@@ -21,11 +21,18 @@ final class W3cExtendedLayout implements LineLayout {
 
     private final Map<Integer, Header> headersByCount = new ConcurrentSkipListMap<>();
     private final List<String> usualNames;
+    private final Escapes escapes;
+    private final Optional<JsonLayout> json;
     private volatile boolean wasContradicted;
 
-    /** @param usualNames they hold until a header says otherwise */
-    W3cExtendedLayout(String usualNames) {
+    /**
+     * @param usualNames they hold until a header says otherwise
+     * @param json reads the lines that begin with a brace, if the log may also be written as JSON
+     */
+    W3cExtendedLayout(String usualNames, Escapes escapes, Optional<JsonLayout> json) {
         this.usualNames = namesIn(usualNames);
+        this.escapes = escapes;
+        this.json = json;
     }
 
     @Override
@@ -38,7 +45,7 @@ final class W3cExtendedLayout implements LineLayout {
 
     @Override
     public LineLayout fresh() {
-        return new W3cExtendedLayout(String.join(" ", usualNames));
+        return new W3cExtendedLayout(String.join(" ", usualNames), escapes, json);
     }
 
     @Override
@@ -48,6 +55,14 @@ final class W3cExtendedLayout implements LineLayout {
 
     @Override
     public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+        if (json.isPresent() && line.stripLeading().startsWith("{")) {
+            return json.get()
+                    .split(
+                            line,
+                            members -> mapping.apply(name -> members.get(name) instanceof String value
+                                    ? escapes.undo(LinePattern.bytesOf(value))
+                                    : null));
+        }
         learn(line, false);
         if (line.startsWith("#")) {
             return new ParsedLine.NoRequest();
@@ -61,7 +76,7 @@ final class W3cExtendedLayout implements LineLayout {
         List<String> names = named.map(Header::names).orElse(usualNames);
         return names.size() != values.length
                 ? ParsedLine.Misfit.ofLayout("no #Fields line names as many fields as the line has between its tabs")
-                : mapping.apply(name -> names.contains(name) ? Escapes.NONE.undo(values[names.indexOf(name)]) : null);
+                : mapping.apply(name -> names.contains(name) ? escapes.undo(values[names.indexOf(name)]) : null);
     }
 
     /** A tab at the end may stand before an empty field, or after the last. */

@@ -34,7 +34,7 @@ class FormatResolverTest {
     varnish | null | ::1 - - [04/Jan/2027:18:00:05 +0100] "GET http://a.b:80/x HTTP/1.1" 200 9 "-" "\\"c"
     cloudflare | 2000 | {"EdgeStartTimestamp":1799082005000000000,"EdgeEndTimestamp":"2027-01-04T17:00:05.002Z","ClientRequestHost":"a.b","ClientRequestURI":"/x","EdgeResponseStatus":200,"EdgeResponseBytes":9}
     fastly | null | <134>c[1]: {"timestamp":"2027-01-04T17:00:05+0000","host":"a.b","url":"/x","response_status":200,"response_body_size":9}
-    akamai | 5000 | {"reqTimeSec":"1799082005","reqHost":"a.b","reqPath":"x","statusCode":"200","bytes":"9","reqEndTimeMSec":"2","turnAroundTimeMSec":"3"}
+    akamai | 5000 | {"reqTimeSec":"1799082005","reqHost":"a.b","reqPath":"x","statusCode":"200","bytes":"9","reqEndTimeMSec":"2","turnAroundTimeMSec":"3","transferTimeMSec":"0"}
     """)
     void aStockFormatReadsItsOwnLineAndNoOther(String name, String latency, String line) {
         assertThat(read(format(name), line)).isEqualTo(RECORD.formatted(latency));

@@ -245,7 +245,12 @@ public final class KafkaSource implements AutoCloseable {
             };
             return new PartitionFeed(
                     new PartitionSender(
-                            producer, site, options.format(), options.senders().get(), history),
+                            producer,
+                            site,
+                            options.format(),
+                            options.formatOfLastRelease(),
+                            options.senders().get(),
+                            history),
                     Progress.of(committed, topic.id()),
                     position -> consumer.seek(partition, position));
         }

@@ -143,7 +143,8 @@ final class PartitionFeed {
     void cutBatch(long batchBytes, boolean isDue) {
         if (request == null && obstacle == null && !progress.hasBatch() && (isDue || buffer.bytes() >= batchBytes)) {
             long end = Math.min(buffer.endOfBatch(batchBytes), gapEnds.isEmpty() ? Long.MAX_VALUE : gapEnds.first());
-            progress = progress.withBatchTo(end, buffer.countBefore(end), sender.formatHash());
+            end = Math.min(end, sender.endOfHeaderChange(progress, buffer.before(end)));
+            progress = progress.withBatchTo(end, (int) buffer.before(end).count(), sender.formatHash());
         }
     }
 

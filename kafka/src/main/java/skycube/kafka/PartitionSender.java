@@ -57,6 +57,7 @@ final class PartitionSender {
     private final String producer;
     private final String site;
     private final LineFormat format;
+    private final LineFormat formatOfLastRelease;
     private final RetryingSender sender;
     private final History history;
     private final PartitionLease lease;
@@ -65,10 +66,20 @@ final class PartitionSender {
 
     private final SiteCounter batchEndAtSite;
 
-    PartitionSender(String producer, String site, LineFormat format, RetryingSender sender, History history) {
+    /** Whether the partition has had records that this member could not search for a header. */
+    private boolean mayHaveMissedHeader;
+
+    PartitionSender(
+            String producer,
+            String site,
+            LineFormat format,
+            LineFormat formatOfLastRelease,
+            RetryingSender sender,
+            History history) {
         this.producer = producer;
         this.site = site;
         this.format = format;
+        this.formatOfLastRelease = formatOfLastRelease;
         this.sender = sender;
         this.history = history;
         lease = new PartitionLease(producer, format.delay(), sender);
@@ -77,7 +88,16 @@ final class PartitionSender {
     }
 
     int formatHash() {
+        return hashOf(format);
+    }
+
+    private static int hashOf(LineFormat format) {
         return format.description().hashCode();
+    }
+
+    /** See {@link PartitionHeaders#endOfChange}. */
+    long endOfHeaderChange(Progress progress, Stream<ConsumerRecord<byte[], byte[]>> records) {
+        return new PartitionHeaders(format, progress).endOfChange(records);
     }
 
     /** Takes the lease, and finds where to go on. */
@@ -108,6 +128,7 @@ final class PartitionSender {
             var _ = history.rejectedTo(); // From now on, isKept knows what the group's earlier members have kept.
         }
         progress = PartitionHeaders.completed(progress, format, history);
+        mayHaveMissedHeader = progress.done() > 0 && progress.headers().isEmpty();
         return atSite.lacksStartOfLastBatch(committed) ? repeatLastBatch(committed, progress) : new Outcome(progress);
     }
 
@@ -125,7 +146,7 @@ final class PartitionSender {
                     .map(found -> new Outcome(
                             after,
                             found.records().size(),
-                            rejectedAmong(found.progress(), found.records(), found.batch(), found.receipt()),
+                            rejectedAmong(format, found.progress(), found.records(), found.batch(), found.receipt()),
                             null))
                     .orElseGet(() -> Outcome.refusal(committed, StopReasons.lastBatchUnknown(producer, after.done())));
         } finally {
@@ -155,8 +176,24 @@ final class PartitionSender {
      */
     Outcome send(Progress progress, RecordBuffer.Taken taken, long caughtUpMillis, boolean isWhole, boolean hasGap)
             throws InterruptedException {
+        if (mayHaveMissedHeader && PartitionHeaders.wouldGuessColumns(format, progress, taken.records())) {
+            return Outcome.refusal(progress, StopReasons.columnsUnknown(producer, progress.done()));
+        }
+        mayHaveMissedHeader |= hasGap;
         note(progress);
-        var headers = new PartitionHeaders(format, progress);
+        return sendIn(format, progress, taken, caughtUpMillis, isWhole, hasGap);
+    }
+
+    /** A member of the last release may have saved this batch already, and only its stock formats give the same body. */
+    private Outcome sendIn(
+            LineFormat reading,
+            Progress progress,
+            RecordBuffer.Taken taken,
+            long caughtUpMillis,
+            boolean isWhole,
+            boolean hasGap)
+            throws InterruptedException {
+        var headers = new PartitionHeaders(reading, progress);
         Batch batch = batchOf(progress, taken.records(), headers, caughtUpMillis);
         if (hasGap && headers.forget()) {
             LOG.error(
@@ -172,7 +209,7 @@ final class PartitionSender {
                     yield new Outcome(
                             after,
                             taken.records().size(),
-                            rejectedAmong(progress, taken.records(), batch, receipt),
+                            rejectedAmong(reading, progress, taken.records(), batch, receipt),
                             null);
                 }
                 case BatchVerdict.OutOfService(String detail, boolean _) ->
@@ -189,15 +226,18 @@ final class PartitionSender {
                 return Outcome.refusal(progress, StopReasons.siteIsAhead(producer, progress));
             }
             boolean wasCompacted = taken.records().size() < progress.batchRecords() && history.mayBeCompacted();
-            boolean hadOtherFormat = progress.batchRecords() > 0 && progress.batchFormat() != formatHash();
-            return conflict.asPartOfSavedBatch()
-                    .filter(_ -> (!isWhole || wasCompacted) && !hadOtherFormat)
-                    .map(receipt -> new Outcome(
-                            after,
-                            taken.records().size(),
-                            rejectedAmong(progress, taken.records(), batch, receipt),
-                            null))
-                    .orElseGet(() -> Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress)));
+            boolean hadOtherFormat = progress.batchRecords() > 0 && progress.batchFormat() != hashOf(reading);
+            var asPart = conflict.asPartOfSavedBatch().filter(_ -> (!isWhole || wasCompacted) && !hadOtherFormat);
+            if (asPart.orElse(null) instanceof BatchVerdict.Receipt receipt) {
+                return new Outcome(
+                        after,
+                        taken.records().size(),
+                        rejectedAmong(reading, progress, taken.records(), batch, receipt),
+                        null);
+            }
+            return reading.description().equals(formatOfLastRelease.description())
+                    ? Outcome.refusal(progress, StopReasons.batchDiffers(producer, progress))
+                    : sendIn(formatOfLastRelease, progress, taken, caughtUpMillis, isWhole, hasGap);
         }
     }
 
@@ -229,6 +269,7 @@ final class PartitionSender {
     }
 
     private List<RejectedRecord> rejectedAmong(
+            LineFormat reading,
             Progress progress,
             List<ConsumerRecord<byte[], byte[]>> records,
             Batch batch,
@@ -236,7 +277,7 @@ final class PartitionSender {
         var rejected = new ArrayList<RejectedRecord>();
         if (receipt.rejectedCount() > 0 || receipt.hasUncounted()) {
             var fates = new ReceiptLineOutcomes(batch.body(), receipt);
-            var headers = new PartitionHeaders(format, progress);
+            var headers = new PartitionHeaders(reading, progress);
             for (int index = 0; index < records.size(); index++) {
                 ConsumerRecord<byte[], byte[]> record = records.get(index);
                 ReceiptLineOutcomes.Fate fate = fates.of(index + 1);

@@ -3,6 +3,7 @@ package skycube.kafka;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.header.Header;
@@ -59,9 +60,8 @@ final class RecordBuffer {
         return end;
     }
 
-    int countBefore(long offset) {
-        return (int)
-                records.stream().takeWhile(record -> record.offset() < offset).count();
+    Stream<ConsumerRecord<byte[], byte[]>> before(long offset) {
+        return records.stream().takeWhile(record -> record.offset() < offset);
     }
 
     Taken takeBefore(long offset) {

@@ -11,6 +11,7 @@ import skycube.shipper.delivery.RetryingSender;
  * The settings of a {@link KafkaSource}.
  *
  * @param clientSettings for Kafka's clients: the brokers, and how to authenticate
+ * @param formatOfLastRelease what the same arguments meant then
  */
 public record SourceOptions(
         String topic,
@@ -19,6 +20,7 @@ public record SourceOptions(
         Map<String, String> clientSettings,
         Optional<Start> start,
         LineFormat format,
+        LineFormat formatOfLastRelease,
         Supplier<RetryingSender> senders) {
     public enum Start {
         BEGINNING,

@@ -15,6 +15,13 @@ final class StopReasons {
                 .formatted(site, other);
     }
 
+    static String columnsUnknown(String producer, long offset) {
+        return ("the records of %s from the offset %d have no #Fields record before them, but one may have been deleted or lie"
+                        + " too far back. Name their columns in a file for --format, with the lines `like = cloudfront`"
+                        + " and `layout = tabs NAME...`")
+                .formatted(producer, offset);
+    }
+
     static String recordsLost(TopicPartition partition, String where) {
         return "Kafka has lost records of %s %s, and gives their offsets to others. %s"
                 .formatted(partition, where, AFTER_LOSS);

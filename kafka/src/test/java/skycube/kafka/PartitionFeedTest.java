@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,18 +16,20 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
+import skycube.formats.StockFormats;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
-import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -34,12 +39,18 @@ class PartitionFeedTest {
     private static final RetryingSender.Reply REJECTION =
             new RetryingSender.Reply(400, "{\"rejected_count\":1,\"rejected_lines\":[[1,1]]}", 0);
 
+    private static final String USUAL_CLOUDFRONT_LINE =
+            "2023-11-04\t17:00:00\t-\t9\t-\tGET\t-\t/x\t200" + "\t-".repeat(24);
+
     private final List<Batch> sent = new ArrayList<>();
     private final List<ConsumerRecord<byte[], byte[]>> earlierRecords = new ArrayList<>();
     private RetryingSender.Reply reply = RECEIPT;
     private final Map<String, Long> leases = new HashMap<>();
     private boolean rejectsAll;
     private LineFormat format = LineFormat.json();
+    private @Nullable LineFormat formatOfLastRelease;
+    /** The site refuses any other body under its number. */
+    private @Nullable Batch savedBatch;
 
     @Test
     void aBatchIsSentOnlyOnceItsEndIsCommitted() throws InterruptedException {
@@ -201,19 +212,110 @@ class PartitionFeedTest {
     }
 
     @Test
-    @KnownBug(value = "the rest of a predecessor's batch is read by the earlier header", failsWith = "misread")
-    void norAreThoseOfAPredecessorsBatch() throws InterruptedException {
+    void aKilledMembersBatchIsReadByTheRightHeaderAlthoughKafkaHasDeletedIt() throws InterruptedException {
         format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
-        byte[] line = "2023-11-04\t17:00:00\t404\t200\ta.b\t/x".getBytes(UTF_8);
+        String line = "2023-11-04\t17:00:00\t404\t200\ta.b\t/x";
         PartitionFeed first = resumed(Progress.at(0, "fra"));
         sendNext(first, "#Fields: date time sc-status sc-bytes x-host-header cs-uri-stem");
-        PartitionFeed second = resumed(first.progress().withBatchTo(6));
-        second.onDeletedBefore(5);
-        second.onFetched(List.of(new ConsumerRecord<>("edge", 0, 5, null, line)), new OffsetAndMetadata(6));
+        fetchLines(first, 1, line, "#Fields: date time sc-bytes sc-status x-host-header cs-uri-stem", line, line, line);
+        first.cutBatch(Long.MAX_VALUE, true);
+        while (first.progress().batchEnd() < 6) {
+            commitAndSend(first);
+            first.cutBatch(Long.MAX_VALUE, true);
+        }
 
-        assertThat(new String(Zstd.decompress(commitAndSend(second).body()), UTF_8))
-                .as("misread")
-                .doesNotContain("\"status\":404");
+        PartitionFeed second = resumed(Progress.of(first.progress().toOffset("id"), "id"));
+        second.onDeletedBefore(5);
+        fetchLines(second, 5, line);
+
+        assertThat(textOf(commitAndSend(second))).contains("\"status\":200,\"bytes\":404");
+    }
+
+    @Test
+    void aHeaderThatChangesNothingEndsNoBatch() throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed feed = resumed(Progress.at(0, "fra"));
+        sendNext(feed, "#Fields: date time");
+        fetchLines(feed, 1, "#Version: 1.0", "#Fields: date time", "2023-11-04\t17:00:00");
+
+        feed.cutBatch(Long.MAX_VALUE, true);
+
+        assertThat(feed.progress().batchEnd()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7})
+    void aNewGroupThatFindsNoHeaderInATrimmedPartitionStopsUntilTheColumnsAreNamed(long start, @TempDir Path folder)
+            throws Exception {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed first = resumed(Progress.at(start, Progress.UNREAD));
+        if (start == 0) {
+            first.onDeletedBefore(7);
+            first.cutBatch(Long.MAX_VALUE, true);
+            commitAndSend(first);
+        }
+        sendNext(first, "#Version: 1.0");
+        sendNext(first, USUAL_CLOUDFRONT_LINE);
+        first.onCommitted();
+        PartitionFeed second = resumed(Progress.of(first.progress().toOffset("id"), "id"));
+        sendNext(second, USUAL_CLOUDFRONT_LINE);
+        second.onCommitted();
+
+        assertThat(first.obstacle().orElseThrow()).hasMessageContaining("layout = tabs");
+        assertThat(second.obstacle()).isPresent();
+        assertThat(sent).noneMatch(batch -> textOf(batch).contains("/x"));
+
+        String names = "date time edge sc-bytes ip method host cs-uri-stem sc-status" + " other".repeat(24);
+        Path file = Files.writeString(folder.resolve("named"), "like = cloudfront\nlayout = tabs " + names);
+        format = FormatResolver.of(file.toString(), Optional.empty(), Map.of());
+        assertThat(textOf(sendNext(resumed(second.progress()), USUAL_CLOUDFRONT_LINE)))
+                .contains("/x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#Fields: date time",
+                "{\"timestamp\":1699000000,\"sc-status\":200,\"sc-bytes\":9,\"cs-uri-stem\":\"/\"}"
+            })
+    void aTrimmedPartitionWhoseRecordsNameTheirColumnsIsRead(String line) throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        PartitionFeed feed = resumed(Progress.at(7, Progress.UNREAD));
+
+        sendNext(feed, line);
+
+        assertThat(feed.progress().done()).isEqualTo(8);
+    }
+
+    @Test
+    void aWholePartitionWithoutHeadersIsReadByTheUsualColumns() throws InterruptedException {
+        format = FormatResolver.of("cloudfront", Optional.empty(), Map.of());
+        assertThat(textOf(sendNext(resumed(Progress.at(0, Progress.UNREAD)), USUAL_CLOUDFRONT_LINE)))
+                .contains("/x");
+
+        assertThat(textOf(sendNext(resumed(Progress.at(1, Progress.UNREAD)), USUAL_CLOUDFRONT_LINE)))
+                .contains("/x");
+    }
+
+    @Test
+    void aBatchThatTheLastReleaseHasSavedIsRepeatedInItsFormatAndTheNextIsNot() throws InterruptedException {
+        String shield = """
+                {"timestamp":1699000000,"host":"a.b","url":"/shield","response_status":200,"fastly_is_edge":false}""";
+        format = FormatResolver.of("fastly", Optional.empty(), Map.of(), StockFormats.LAST_RELEASE);
+        PartitionFeed old = resumed(Progress.at(0, "fra"));
+        fetchLines(old, 0, shield, shield.replace("false", "true"));
+        old.cutBatch(Long.MAX_VALUE, true);
+        Progress atKill = old.progress();
+        savedBatch = commitAndSend(old);
+
+        formatOfLastRelease = format;
+        format = FormatResolver.of("fastly", Optional.empty(), Map.of());
+        PartitionFeed upgraded = resumed(atKill);
+        fetchLines(upgraded, 0, shield, shield.replace("false", "true"));
+        commitAndSend(upgraded);
+
+        assertThat(upgraded.progress().done()).isEqualTo(2);
+        assertThat(textOf(sendNext(upgraded, shield))).isBlank();
     }
 
     @ParameterizedTest
@@ -310,6 +412,11 @@ class PartitionFeedTest {
                 if (batch.sequence() == 0) {
                     return RECEIPT;
                 }
+                if (savedBatch != null
+                        && batch.sequence() == savedBatch.sequence()
+                        && !Arrays.equals(batch.body(), savedBatch.body())) {
+                    return new RetryingSender.Reply(409, "{\"newest_sequence\":" + batch.sequence() + "}", 0);
+                }
                 return rejectsAll && !new String(Zstd.decompress(batch.body()), UTF_8).isBlank() ? REJECTION : reply;
             }
 
@@ -340,11 +447,18 @@ class PartitionFeedTest {
 
             @Override
             public void scan(long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
-                earlierRecords.subList((int) from, (int) to).forEach(reader);
+                earlierRecords.stream()
+                        .filter(record -> record.offset() >= from && record.offset() < to)
+                        .forEach(reader);
             }
         };
         var sender = new PartitionSender(
-                "edge-0", "fra", format.fresh(), new RetryingSender(List.of(site), _ -> {}), history);
+                "edge-0",
+                "fra",
+                format.fresh(),
+                formatOfLastRelease == null ? format : formatOfLastRelease,
+                new RetryingSender(List.of(site), _ -> {}),
+                history);
         var feed = new PartitionFeed(sender, committed, _ -> {});
         awaitOutcome(feed);
         return feed;
@@ -363,6 +477,19 @@ class PartitionFeedTest {
         feed.send();
         awaitOutcome(feed);
         return sent.getLast();
+    }
+
+    private static void fetchLines(PartitionFeed feed, long from, String... lines) {
+        for (int index = 0; index < lines.length; index++) {
+            long offset = from + index;
+            feed.onFetched(
+                    List.of(new ConsumerRecord<>("edge", 0, offset, null, lines[index].getBytes(UTF_8))),
+                    new OffsetAndMetadata(offset + 1));
+        }
+    }
+
+    private static String textOf(Batch batch) {
+        return batch.body().length == 0 ? "" : new String(Zstd.decompress(batch.body()), UTF_8);
     }
 
     private static void awaitOutcome(PartitionFeed feed) throws InterruptedException {

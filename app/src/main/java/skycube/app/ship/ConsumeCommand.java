@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
+import skycube.formats.StockFormats;
 import skycube.kafka.KafkaSource;
 import skycube.kafka.SourceOptions;
 
@@ -98,6 +99,7 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
                 clientSettings(),
                 Optional.ofNullable(start),
                 format.lineFormat(),
+                format.lineFormat(StockFormats.LAST_RELEASE),
                 () -> senders.apply(site.nodes())));
         return SourceRunner.untilStopped(
                 () -> {

@@ -9,6 +9,7 @@ import skycube.app.CommandFailure;
 import skycube.formats.FormatException;
 import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
+import skycube.formats.StockFormats;
 
 /** The options that say how to read a line. */
 final class FormatOptions {
@@ -31,8 +32,12 @@ final class FormatOptions {
     private Map<String, String> fields = new LinkedHashMap<>();
 
     LineFormat lineFormat() {
+        return lineFormat(StockFormats.PRESENT);
+    }
+
+    LineFormat lineFormat(StockFormats stock) {
         try {
-            return FormatResolver.of(format, Optional.ofNullable(logFormat), fields);
+            return FormatResolver.of(format, Optional.ofNullable(logFormat), fields, stock);
         } catch (FormatException e) {
             throw new CommandFailure(CommandFailure.MISCONFIGURED, String.valueOf(e.getMessage()));
         }
