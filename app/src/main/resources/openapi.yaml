@@ -78,10 +78,7 @@ paths:
       requestBody: {required: true, content: {application/x-protobuf: {}, application/json: {}}}
       responses:
         "200": {description: OTLP's reply., content: {application/x-protobuf: {}, application/json: {}}}
-        "400": {description: "What was wrong, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
-        "429": {description: "Why to try again, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
-        "503": {description: "Why to try again, as a Status message.", content: {application/x-protobuf: {}, application/json: {}}}
-        default: {$ref: "#/components/responses/Problem"}
+        default: {description: "What was wrong, as a Status message. Try again after 429 or 503.", content: {application/x-protobuf: {}, application/json: {}}}
   /v1/leases:
     get:
       tags: [site]

@@ -1,7 +1,5 @@
 package skycube.app.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -48,35 +46,37 @@ final class Dispatcher extends Handler.Abstract {
             dispatchWithinLimits(request, response);
             done.succeeded();
         } catch (Problem problem) {
-            refuse(problem, response, problem.status() == 413 ? afterRestOfBody(request, done) : done);
+            refuse(problem, request, response, problem.status() == 413 ? afterRestOfBody(request, done) : done);
         } catch (SqlException e) {
-            refuse(Problem.of(e), response, done);
+            refuse(Problem.of(e), request, response, done);
         } catch (UnansweredException e) {
-            refuse(Problem.of(e), response, done);
+            refuse(Problem.of(e), request, response, done);
         } catch (DuckDbException e) {
-            refuse(Problem.of(e), response, done);
+            refuse(Problem.of(e), request, response, done);
         } catch (IOException | InterruptedException e) {
             done.failed(new EofException(e));
         } catch (RuntimeException e) {
             logFailure(request, e);
-            refuse(new Problem(500, "the node met a fault of its own; its log says more"), response, done);
+            refuse(new Problem(500, "the node met a fault of its own; its log says more"), request, response, done);
         }
         return true;
     }
 
-    static void refuse(Problem problem, Response response, Callback done) {
+    void refuse(Problem problem, Request request, Response response, Callback done) {
         if (response.isCommitted()) {
             done.failed(new EofException(problem));
             return;
         }
-        response.setStatus(problem.status());
-        response.getHeaders().put("Content-Type", "application/problem+json");
-        if (problem.invitesRetry()) {
+        ErrorForm.Reply reply = routes.errorFormOf(request.getHttpURI().getDecodedPath())
+                .replyTo(problem, request.getHeaders().get(HttpHeader.CONTENT_TYPE));
+        response.setStatus(reply.status());
+        response.getHeaders().put("Content-Type", reply.contentType());
+        if (reply.invitesRetry()) {
             response.getHeaders().put("Retry-After", "1");
         } else if (problem.status() == 401) {
             response.getHeaders().put("WWW-Authenticate", "Bearer");
         }
-        response.write(true, ByteBuffer.wrap(problem.body().toString().getBytes(UTF_8)), done);
+        response.write(true, ByteBuffer.wrap(reply.body()), done);
     }
 
     /** Closing on a client that is still sending would reset the connection, and lose the reply. The limit on idle connections ends the wait. */

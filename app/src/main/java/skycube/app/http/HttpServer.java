@@ -38,10 +38,11 @@ public final class HttpServer implements AutoCloseable {
         // With pooled buffers, the bytes of a request that Jetty had refused turned up in other connections' requests.
         server = new Server(selectors, null, ByteBufferPool.NON_POOLING);
         server.addConnector(connector(server, address, tls, limits));
-        server.setHandler(new Dispatcher(tokens, routes));
+        var dispatcher = new Dispatcher(tokens, routes);
+        server.setHandler(dispatcher);
         server.setErrorHandler((request, response, done) -> {
             String detail = "the request is not valid HTTP: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-            Dispatcher.refuse(new Problem(response.getStatus(), detail), response, done);
+            dispatcher.refuse(new Problem(response.getStatus(), detail), request, response, done);
             return true;
         });
         try {

@@ -75,8 +75,4 @@ public final class Problem extends RuntimeException {
     ObjectNode body() {
         return body;
     }
-
-    boolean invitesRetry() {
-        return status == 429 || status == 503 || status == 507;
-    }
 }

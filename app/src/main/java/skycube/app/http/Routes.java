@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import skycube.app.NodeSetup;
 import skycube.app.security.AuditLog;
 
@@ -54,12 +55,23 @@ public final class Routes {
 
     private final List<Route> routes = new ArrayList<>();
     private final List<String[]> templateSegments = new ArrayList<>();
+    private final Map<String, ErrorForm> errorForms = new HashMap<>();
     private Consumer<AuditLog.Entry> audit = _ -> {};
 
     public Routes add(String method, String template, Access access, Handler handler, String... parameters) {
         routes.add(new Route(method, template, access, handler, List.of(parameters)));
         templateSegments.add(template.split("/", -1));
         return this;
+    }
+
+    /** Every refusal of a request for that path gets this form, whatever its method and its cause. */
+    public Routes withErrorForm(String path, ErrorForm form) {
+        errorForms.put(path, form);
+        return this;
+    }
+
+    ErrorForm errorFormOf(@Nullable String path) {
+        return errorForms.getOrDefault(path, ErrorForm.RFC_9457);
     }
 
     /** @param role gives {@code leader}, {@code follower} or {@code hub}, or throws a 503 that says why not */

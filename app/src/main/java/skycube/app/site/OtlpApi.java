@@ -1,10 +1,13 @@
 package skycube.app.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.ErrorForm;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -21,43 +24,38 @@ record OtlpApi(RecordsApi records) {
     private static final int CODE = 1 << 3;
     private static final int ERROR_MESSAGE = 2 << 3 | 2;
 
+    // The codes of google.rpc.Status.
     private static final int INVALID_ARGUMENT = 3;
+    private static final int PERMISSION_DENIED = 7;
+    private static final int INTERNAL = 13;
     private static final int UNAVAILABLE = 14;
-
-    /** Like those for a wrong token, these are HTTP's own refusals, whose number gives the reason. */
-    private static final Set<Integer> PLAIN_STATUSES = Set.of(413, 415);
+    private static final int UNAUTHENTICATED = 16;
 
     void save(HttpCall call) throws IOException, InterruptedException {
-        try {
-            records.serve(call, OtlpApi::formatOf, receipt -> replyTo(receipt, RecordsApi.mediaType(call)));
-        } catch (Problem problem) {
-            if (PLAIN_STATUSES.contains(problem.status())) {
-                throw problem;
-            }
-            replyWithStatus(call, problem);
-        }
+        records.serve(call, OtlpApi::formatOf, receipt -> replyTo(receipt, RecordsApi.mediaType(call)));
     }
 
     /** OTLP's clients show an error's reason only if it comes as a {@code Status} message, in the encoding of the request. */
-    private static void replyWithStatus(HttpCall call, Problem problem) throws IOException {
+    static ErrorForm.Reply statusOf(Problem problem, @Nullable String contentType) {
         // They would drop a batch on these two, which are worth another try.
         int status = problem.status() == 507 || problem.status() == 408 ? 503 : problem.status();
-        boolean invitesRetry = status == 503 || status == 429;
-        if (invitesRetry) {
-            call.replyHeader("Retry-After", "1");
-        }
-        int code = invitesRetry ? UNAVAILABLE : INVALID_ARGUMENT;
+        int code = switch (status) {
+            case 401 -> UNAUTHENTICATED;
+            case 403 -> PERMISSION_DENIED;
+            case 429, 503 -> UNAVAILABLE;
+            default -> status < 500 ? INVALID_ARGUMENT : INTERNAL;
+        };
         String reason = String.valueOf(problem.getMessage());
-        if (RecordsApi.mediaType(call).equals(PROTOBUF)) {
+        if (RecordsApi.mediaTypeOf(contentType).equals(PROTOBUF)) {
             var message = new ByteWriter()
                     .oneByte(CODE)
                     .varint(code)
                     .oneByte(ERROR_MESSAGE)
                     .text(reason);
-            call.reply(status, PROTOBUF, message.toArray());
-        } else {
-            call.reply(status, Json.object().put("code", code).put("message", reason));
+            return new ErrorForm.Reply(status, PROTOBUF, message.toArray());
         }
+        String message = Json.object().put("code", code).put("message", reason).toString();
+        return new ErrorForm.Reply(status, "application/json", message.getBytes(UTF_8));
     }
 
     private static RecordsApi.Reply replyTo(Receipt receipt, String mediaType) throws IOException {

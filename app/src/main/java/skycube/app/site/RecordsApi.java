@@ -193,7 +193,11 @@ record RecordsApi(
     }
 
     static String mediaType(HttpCall call) {
-        return lowerCase(call.header("Content-Type")).split(";", 2)[0].strip();
+        return mediaTypeOf(call.header("Content-Type"));
+    }
+
+    static String mediaTypeOf(@Nullable String contentType) {
+        return lowerCase(contentType).split(";", 2)[0].strip();
     }
 
     private static BodyCompression encodingOf(HttpCall call) {

@@ -217,6 +217,7 @@ final class SiteNode {
                 .metrics(node, new SiteMetrics(log, cube, ingest, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save, "format", "map")
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save, "format", "map")
+                .withErrorForm("/v1/logs", OtlpApi::statusOf)
                 .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
                 .add("DELETE", "/v1/leases/{name}", Access.INGEST_OR_OPERATOR, leases::end)
                 .add("GET", "/v1/leases", Access.OPERATOR, leases::list)

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
@@ -256,24 +257,38 @@ class SiteApiTest {
         assertThat(saved("/agent")).isEqualTo(2);
     }
 
-    @Test
-    void anErrorOfOtlpIsAStatusMessageInTheEncodingOfItsRequest() throws Exception {
-        NodeHttpClient api = producers.getFirst();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    POST | /v1/logs             | Accept           | */*        | 400 | 3  | no line is good; line 1: ts: missing
+    POST | /v1/logs?fromat=json | Accept           | */*        | 400 | 3  | unknown URL parameter
+    POST | /v1/logs             | Authorization    | Bearer old | 401 | 16 | token
+    POST | /v1/logs             | Content-Encoding | deflate    | 415 | 3  | Content-Encoding
+    PUT  | /v1/logs             | Accept           | */*        | 405 | 3  | takes POST
+    """)
+    void anErrorOfOtlpIsAStatusMessageInTheEncodingOfItsRequest(
+            String method, String path, String header, String value, int status, long code, String reason)
+            throws Exception {
         byte[] oneEmptyRecord = HexFormat.of().parseHex("0a0412021200");
-        var request = api.request("/v1/logs")
-                .header("Content-Type", "application/x-protobuf")
-                .POST(BodyPublishers.ofByteArray(oneEmptyRecord));
+        String sameInJson = "{\"resourceLogs\": [{\"scopeLogs\": [{\"logRecords\": [{}]}]}]}";
+        var request = producers.getFirst().request(path).setHeader(header, value);
 
         try (var http = HttpClient.newHttpClient()) {
-            var reply = http.send(request.build(), BodyHandlers.ofByteArray());
+            request.setHeader("Content-Type", "application/x-protobuf")
+                    .method(method, BodyPublishers.ofByteArray(oneEmptyRecord));
+            var binary = http.send(request.build(), BodyHandlers.ofByteArray());
+            request.setHeader("Content-Type", "application/json").method(method, BodyPublishers.ofString(sameInJson));
+            var json = http.send(request.build(), BodyHandlers.ofString());
 
-            assertThat(reply.statusCode()).isEqualTo(400);
-            assertThat(UnknownFieldSet.parseFrom(reply.body())
-                            .getField(2)
-                            .getLengthDelimitedList()
-                            .getFirst()
-                            .toStringUtf8())
-                    .isEqualTo("no line is good; line 1: ts: missing");
+            assertThat(List.of(binary.statusCode(), json.statusCode())).containsOnly(status);
+            assertThat(binary.headers().firstValue("Content-Type")).hasValue("application/x-protobuf");
+            var message = UnknownFieldSet.parseFrom(binary.body());
+            assertThat(message.getField(1).getVarintList()).containsExactly(code);
+            assertThat(message.getField(2).getLengthDelimitedList().getFirst().toStringUtf8())
+                    .contains(reason);
+            assertThat(json.headers().firstValue("Content-Type")).hasValue("application/json");
+            assertThat(json.body())
+                    .startsWith("{\"code\":" + code + ",\"message\":")
+                    .contains(reason);
         }
     }
 
