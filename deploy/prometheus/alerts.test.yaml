@@ -28,6 +28,18 @@ tests:
           - exp_labels: {severity: critical, site: fra}
             exp_annotations: {summary: "Producers at fra have fallen silent, so answers lack their records", runbook: a-producer-is-silent}
       - {alertname: SkycubeProducerSilent, eval_time: 8m}
+  - name: a sign of lost lines is reported for an hour, even if the shipper found it before its first scrape and then restarts
+    interval: 1m
+    input_series:
+      - {series: 'skycube_shipper_missing_lines_timestamp_seconds{instance="edge-1"}', values: _x120 7200x4 0x80}
+      - {series: 'skycube_shipper_missing_lines_timestamp_seconds{instance="edge-2"}', values: 0x200}
+    alert_rule_test:
+      - alertname: SkycubeLinesMayBeLost
+        eval_time: 150m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: edge-1}
+            exp_annotations: {summary: The shipper edge-1 has found signs of lines that are in no file, runbook: lines-may-be-lost}
+      - {alertname: SkycubeLinesMayBeLost, eval_time: 181m}
   - name: windows that are owed for a moment after each end raise nothing
     interval: 1m
     input_series:

@@ -92,6 +92,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days", runbook: a-certificate-ends-soon}
+      # This one needs a job that scrapes the shippers' --metrics.
+      - alert: SkycubeLinesMayBeLost
+        expr: time() - max_over_time(skycube_shipper_missing_lines_timestamp_seconds[1h]) < 3600
+        labels: {severity: warning}
+        annotations: {summary: "The shipper {{ $labels.instance }} has found signs of lines that are in no file", runbook: lines-may-be-lost}
       # These two are about the jobs that scrape answers, whose names must begin with "skycube-".
       - alert: SkycubeAnswerCutShort
         expr: max by (query) (skycube_answer_rows_omitted) > 0

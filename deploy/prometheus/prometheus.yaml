@@ -7,6 +7,10 @@ scrape_configs:
     tls_config: {ca_file: ca.pem}
     static_configs:
       - targets: ["east.example:7000", "west.example:7000", "fra-1.example:7010", "fra-2.example:7010", "fra-3.example:7010"]
+  # Each shipper that runs with --metrics.
+  - job_name: shippers
+    static_configs:
+      - targets: ["edge-1.example:7020"]
   - job_name: skycube-errors
     metrics_path: /v1/queries/errors/metrics
     scheme: https

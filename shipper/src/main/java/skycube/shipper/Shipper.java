@@ -118,7 +118,8 @@ public final class Shipper implements Closeable {
                 rejectedLines.keptLines(),
                 failingLogs,
                 backlog.end() - backlog.start(),
-                lease.sentThroughMillis());
+                lease.sentThroughMillis(),
+                logs.missingLinesMillis());
     }
 
     /** Makes {@link #run} return once the batch under way is saved. Any thread may call it. */

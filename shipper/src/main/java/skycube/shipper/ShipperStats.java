@@ -5,6 +5,7 @@ package skycube.shipper;
  *
  * @param keptLines those that did not count, and are kept in the state
  * @param sentThroughMillis every line that the logs held at that time is done with; 0 until that is known
+ * @param missingLinesMillis when it last found a sign of lines that are in no file, or 0
  */
 public record ShipperStats(
         String producer,
@@ -12,4 +13,5 @@ public record ShipperStats(
         long keptLines,
         int failingLogs,
         long backlogBytes,
-        long sentThroughMillis) {}
+        long sentThroughMillis,
+        long missingLinesMillis) {}

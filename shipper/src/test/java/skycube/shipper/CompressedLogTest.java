@@ -124,6 +124,7 @@ class CompressedLogTest extends ShippingFixture {
         flush(3_000, Compression.GZIP);
 
         assertThat(logOf(() -> assertThat(ship()).isEmpty())).contains("has a torn write");
+        assertThat(hasMetricOfMissingLines).isTrue();
 
         flush(3_000, Compression.GZIP);
         ship();

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.FormatResolver;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.UncertainLinesPolicy;
-import skycube.testing.KnownBug;
 
 /** Lines that no sample of a text leads to are saved all the same, or the shipper refuses. */
 class EasilyMissedLinesTest extends TimedLogFixture {
@@ -141,19 +140,19 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     }
 
     @Test
-    @KnownBug(
-            value = "a file that comes and goes while the shipper is stopped takes its lines along",
-            failsWith = "lost")
-    void theLinesOfAFileThatCameAndWentWhileTheShipperWasStoppedAreSaved() throws Exception {
+    void filesThatCameAndWentWhileTheShipperWasStoppedRaiseItsMetricAndTheOthersAreSaved() throws Exception {
         write(log, 10);
         ship();
+        assertThat(hasMetricOfMissingLines).isFalse();
         for (int times = 0; times < 3; times++) {
             Files.move(log, rotated(1), REPLACE_EXISTING);
             write(log, 10);
         }
+        written.subList(10, 20).clear();
 
         ship();
 
+        assertThat(hasMetricOfMissingLines).isTrue();
         assertEachSavedOnce();
     }
 

@@ -23,6 +23,7 @@ class MissingLinesTest extends TimedLogFixture {
         serve(log, 5, 5);
 
         assertThat(logOf(this::ship).contains("copytruncate")).isEqualTo(isCopied);
+        assertThat(hasMetricOfMissingLines).isEqualTo(isCopied);
 
         serve(log, 10, 5);
         assertThat(logOf(this::ship)).doesNotContain("WARN");
@@ -42,6 +43,7 @@ class MissingLinesTest extends TimedLogFixture {
         serve(log, 65, 5);
 
         assertThat(logOf(this::ship).contains("have a gap from")).isEqualTo(isDeleted);
+        assertThat(hasMetricOfMissingLines).isEqualTo(isDeleted);
 
         assertThat(site.saved).hasSize(isDeleted ? 100 : 700);
     }

@@ -54,6 +54,9 @@ abstract class ShippingFixture {
     boolean fromEnd;
     UncertainLinesPolicy whenUnsure = UncertainLinesPolicy.REFUSE;
 
+    /** Whether the last {@link #ship} found a sign of lines that are in no file. */
+    boolean hasMetricOfMissingLines;
+
     private int records;
 
     @BeforeEach
@@ -77,7 +80,9 @@ abstract class ShippingFixture {
     /** Returns what the shipper is not done with. */
     List<String> ship() throws IOException, InterruptedException {
         try (Shipper shipper = start()) {
-            return shipper.run(true);
+            List<String> problems = shipper.run(true);
+            hasMetricOfMissingLines = shipper.stats().missingLinesMillis() > 0;
+            return problems;
         }
     }
 

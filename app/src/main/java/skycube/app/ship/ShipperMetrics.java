@@ -43,6 +43,12 @@ final class ShipperMetrics {
                 "skycube_shipper_sent_through_timestamp_seconds",
                 "All that the logs held at this time is sent. It is 0 until that is known.",
                 stats.sentThroughMillis() / 1e3);
+        // A time, since most signs are found at a start, and Prometheus misses a counter's rise before its first
+        // scrape.
+        metrics.gauge(
+                "skycube_shipper_missing_lines_timestamp_seconds",
+                "When it last found a sign of lines that are in no file, or 0.",
+                stats.missingLinesMillis() / 1e3);
         return metrics;
     }
 }

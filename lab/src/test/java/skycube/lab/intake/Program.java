@@ -33,7 +33,7 @@ public final class Program implements AutoCloseable {
     }
 
     /** Starts a command of this build that sends records to the cluster's first site. */
-    static Program sendingTo(Cluster cluster, Path folder, List<String> arguments) throws IOException {
+    public static Program sendingTo(Cluster cluster, Path folder, List<String> arguments) throws IOException {
         var command = new ArrayList<>(NodeLaunchSettings.ofThisBuild().command());
         command.addAll(arguments);
         cluster.clients().ingestAt("s0").forEach(node -> command.add("--to=" + node.address()));

@@ -27,7 +27,7 @@ abstract class PrometheusChecks {
     private final Stage stage = OperatorTest.stage();
 
     @Test
-    void theAlertRulesPassTheirTestsAndNameOnlyMetricsAndRunbooksThatExist() throws Exception {
+    void theAlertRulesPassTheirTestsAndNameOnlyMetricsAndRunbooksThatExist(@TempDir Path folder) throws Exception {
         String promtool =
                 Program.unpack("prometheus").resolve("usr/bin/promtool").toString();
         Programs.succeeds(
@@ -54,6 +54,8 @@ abstract class PrometheusChecks {
                         .open("/v1/queries/" + Stage.QUERY + "/metrics")
                         .readAllBytes(),
                 UTF_8));
+
+        served.append(metricsOfAShipper(folder));
 
         String rules = Files.readString(DEPLOY.resolve("alerts.yaml"));
         assertThat(found("(skycube_\\w+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^(skycube_\\w+)", served));
@@ -109,7 +111,7 @@ abstract class PrometheusChecks {
                 "127.0.0.1:" + Ports.take());
         Path config = Files.writeString(
                 folder.resolve("prometheus.yaml"),
-                example.replaceAll("(?s)  - job_name: skycube\n.*?(?=  - job_name)", "")
+                example.replaceAll("(?s)  - job_name: (skycube|shippers)\n.*?(?=  - job_name)", "")
                         .replaceAll("(?m)^ +(scheme|tls_config):.*", "")
                         .replaceAll("(answers|alerts)\\.yaml(?=[],])", DEPLOY + "/$0")
                         .replace("15s", "1s")
@@ -134,6 +136,27 @@ abstract class PrometheusChecks {
 
             assertThat(rows).hasValue(Stage.PATHS.size());
         }
+    }
+
+    private String metricsOfAShipper(Path folder) throws Exception {
+        String address = "127.0.0.1:" + Ports.take();
+        var arguments = List.of(
+                "ship",
+                Files.createFile(folder.resolve("empty.log")).toString(),
+                "--no-lease",
+                "--state=" + folder.resolve("state"),
+                "--token-file=" + stage.secrets().ingestToken(),
+                "--metrics=" + address);
+        var metrics = new StringBuilder();
+        try (var _ = Program.sendingTo(stage.cluster, folder, arguments)) {
+            var shipper = new NodeHttpClient("shipper", URI.create("http://" + address), "none");
+            Wait.until(
+                    "the shipper's metrics",
+                    Stage.PATIENCE,
+                    () -> !metrics.append(new String(shipper.open("/metrics").readAllBytes(), UTF_8))
+                            .isEmpty());
+        }
+        return metrics.toString();
     }
 
     private static Program startPrometheus(Path folder, Path config, String address) throws Exception {

@@ -50,6 +50,7 @@ final class EmptyLogTracker {
     private final MovedFileFinder movedFiles;
     private final RotatedLocationTracker places;
     private final FolderSearch search;
+    private final MissingLinesReporter missingLines;
     /** For each log, when its present file had last been changed at the latest look of this process. */
     private final Map<Path, Optional<FileTime>> lastChanged = new HashMap<>();
 
@@ -60,7 +61,9 @@ final class EmptyLogTracker {
             ProgressTable table,
             MovedFileFinder movedFiles,
             RotatedLocationTracker places,
-            FolderSearch search) {
+            FolderSearch search,
+            MissingLinesReporter missingLines) {
+        this.missingLines = missingLines;
         this.search = search;
         this.places = places;
         this.logs = logs;
@@ -120,6 +123,7 @@ final class EmptyLogTracker {
         boolean mayHaveCopy = files.stream()
                 .anyMatch(file -> !file.isLive() && file.listed().modified().toMillis() >= before.sinceMillis());
         if (before.inode() != NO_FILE && same.isEmpty() && !isFound && !mayHaveCopy) {
+            missingLines.noteSign();
             LOG.warn(
                     "The file that was {} is gone, and no record of it was read. If it got any and was moved, add its new"
                             + " name to the arguments",

@@ -89,9 +89,10 @@ public final class LogFollower implements Closeable {
         missedTargets = new MissedSymlinkTargetFinder(options, progress, locations, storedHeaders, search);
         missingHeaders = new MissingHeaderRestorer(options.format(), search, logs);
         var places = new RotatedLocationTracker(search, locations.places(), progress, unsent, options);
-        movedFiles = new MovedFileFinder(search, places);
-        emptyLogs = new EmptyLogTracker(logs, locations.emptyLogs(), progress, movedFiles, places, search);
-        reader = new LogReader(files, progress, unsent, options.format());
+        movedFiles = new MovedFileFinder(search, places, missingLines);
+        emptyLogs =
+                new EmptyLogTracker(logs, locations.emptyLogs(), progress, movedFiles, places, search, missingLines);
+        reader = new LogReader(files, progress, unsent, options.format(), missingLines);
     }
 
     /** Skips what is not to be sent, and returns the marks of the new logs, for which the site must be asked. */
@@ -149,6 +150,11 @@ public final class LogFollower implements Closeable {
     /** From now on, a log's last record is read although it lacks its line feed. */
     public void stopWaitingForLineFeeds() {
         unsent.stopWaitingForLineFeeds();
+    }
+
+    /** See {@link MissingLinesReporter#lastSignMillis}. */
+    public long missingLinesMillis() {
+        return missingLines.lastSignMillis();
     }
 
     /** Says which files end in bytes that may hold lines and could not be read. */

@@ -26,7 +26,7 @@ final class LogReader {
     private final UnsentLineReader reader;
     private final TimeAlignedBatcher timeOrder;
     private final Map<LogFile, Finished> finished = new HashMap<>();
-    private final UnreadableEndReporter ends = new UnreadableEndReporter();
+    private final UnreadableEndReporter ends;
     private int turn;
 
     /**
@@ -46,7 +46,13 @@ final class LogReader {
         }
     }
 
-    LogReader(OpenFiles files, ProgressTable table, UnsentLineReader reader, LineFormat format) {
+    LogReader(
+            OpenFiles files,
+            ProgressTable table,
+            UnsentLineReader reader,
+            LineFormat format,
+            MissingLinesReporter missingLines) {
+        this.ends = new UnreadableEndReporter(missingLines);
         this.timeOrder = new TimeAlignedBatcher(table, reader, format);
         this.files = files;
         this.table = table;

@@ -17,7 +17,7 @@ import skycube.shipper.progress.TimeSpan;
 
 /**
  * Reports the signs of lines that are in no file that the shipper can find. It cannot save those, so it says so and
- * ships on.
+ * ships on. Other classes that find such a sign tell it by {@link #noteSign}.
  */
 final class MissingLinesReporter {
     private static final Logger LOG = LoggerFactory.getLogger(MissingLinesReporter.class);
@@ -34,11 +34,21 @@ final class MissingLinesReporter {
     private final List<FileProgress> begunInStop = new ArrayList<>();
 
     private boolean hasCaughtUp;
+    private volatile long lastSignMillis;
 
     MissingLinesReporter(ProgressTable table) {
         this.table = table;
         known = new HashSet<>(table.texts());
         earlierLogs = known.stream().map(FileProgress::log).collect(Collectors.toSet());
+    }
+
+    void noteSign() {
+        lastSignMillis = System.currentTimeMillis();
+    }
+
+    /** It is 0 until this process has found one. Any thread may call it. */
+    long lastSignMillis() {
+        return lastSignMillis;
     }
 
     void afterLook(LogReader.Batch look) throws IOException {
@@ -71,7 +81,8 @@ final class MissingLinesReporter {
         }
     }
 
-    private static void reportTruncation(String log) {
+    private void reportTruncation(String log) {
+        noteSign();
         LOG.warn(
                 "{} was emptied in place, as by copytruncate. Any lines that were written between the copy and the"
                         + " truncation are in no file, and are not saved. Rotate by renaming instead",
@@ -89,12 +100,13 @@ final class MissingLinesReporter {
                         .ifPresent(before -> checkGap(before, text)));
     }
 
-    private static void checkGap(FileProgress before, FileProgress after) {
+    private void checkGap(FileProgress before, FileProgress after) {
         TimeSpan earlier = before.times().orElseThrow();
         TimeSpan later = after.times().orElseThrow();
         long busyMillis = earlier.lastMillis() - earlier.firstMillis() + later.lastMillis() - later.firstMillis();
         long usualMillis = busyMillis / Math.max(1, before.estimatedLines() + after.estimatedLines());
         if (later.firstMillis() - earlier.lastMillis() > Math.max(MIN_GAP_MILLIS, UNUSUAL_INTERVALS * usualMillis)) {
+            noteSign();
             LOG.warn(
                     "The files of {} have a gap from {} to {}. Unless its server was idle then,"
                             + " a file came and went while the shipper was stopped,"

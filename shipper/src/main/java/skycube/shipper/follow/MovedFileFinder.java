@@ -21,8 +21,10 @@ final class MovedFileFinder {
 
     private final FolderSearch search;
     private final RotatedLocationTracker places;
+    private final MissingLinesReporter missingLines;
 
-    MovedFileFinder(FolderSearch search, RotatedLocationTracker places) {
+    MovedFileFinder(FolderSearch search, RotatedLocationTracker places, MissingLinesReporter missingLines) {
+        this.missingLines = missingLines;
         this.search = search;
         this.places = places;
     }
@@ -38,6 +40,7 @@ final class MovedFileFinder {
         boolean isFound = find(text);
         if (!isFound && text.mayGoOn()) {
             isFound = places.followByName(last.log(), last.modifiedMillis(), search.newPass());
+            missingLines.noteSign();
             LOG.error(
                     "The file that was {} is gone, after {} bytes of it were read. Any later lines are not saved."
                             + " If it was moved, add its new name to the arguments",

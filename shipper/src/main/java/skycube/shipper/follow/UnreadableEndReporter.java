@@ -17,16 +17,24 @@ final class UnreadableEndReporter {
 
     private final Map<LogFile, String> problems = new LinkedHashMap<>();
     private final Map<LogFile, Set<String>> reported = new HashMap<>();
+    private final MissingLinesReporter missingLines;
+
+    UnreadableEndReporter(MissingLinesReporter missingLines) {
+        this.missingLines = missingLines;
+    }
 
     /** @param file one that was just read as far as it goes */
     void note(LogFile file, boolean hasRest) {
         Path path = file.listed().path();
         problems.remove(file);
-        file.tears()
-                .forEach(where -> report(
-                        file,
-                        "has a torn write at " + where
-                                + ". Reading goes on after it, but the lines that it should hold are not saved"));
+        for (var where : file.tears()) {
+            if (report(
+                    file,
+                    "has a torn write at " + where
+                            + ". Reading goes on after it, but the lines that it should hold are not saved")) {
+                missingLines.noteSign();
+            }
+        }
         if (file.damage().isPresent()) {
             String problem = "is damaged, or still being compressed, and was read up to this: "
                     + file.damage().get();
@@ -57,9 +65,12 @@ final class UnreadableEndReporter {
                 .toList();
     }
 
-    private void report(LogFile file, String finding) {
-        if (reported.computeIfAbsent(file, _ -> new HashSet<>()).add(finding)) {
+    /** Returns whether the finding is new. */
+    private boolean report(LogFile file, String finding) {
+        boolean isNew = reported.computeIfAbsent(file, _ -> new HashSet<>()).add(finding);
+        if (isNew) {
             LOG.warn("{} {}", file.listed().path(), finding);
         }
+        return isNew;
     }
 }
