@@ -16,7 +16,7 @@ import skycube.hub.model.HubDependencies;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
 
-/** Gathers a hub's status from its parts, with work that grows with sites plus queries. Only the hub's thread calls it. */
+/** Gathers a hub's status from its parts, with work that grows with sites plus queries.  */
 record StatusReporter(
         HubDependencies parts,
         HubCatalogStore catalogStore,

@@ -1,5 +1,7 @@
 package skycube.hub;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -13,6 +15,7 @@ public final class MemoryStore implements Store {
     private SortedMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     private SortedMap<byte[], byte[]> synced = new TreeMap<>(entries);
     private long freeBytes = Long.MAX_VALUE;
+    private boolean failsNextSync;
 
     public void setFreeBytes(long bytes) {
         freeBytes = bytes;
@@ -25,6 +28,10 @@ public final class MemoryStore implements Store {
 
     public int size() {
         return entries.size();
+    }
+
+    public void failNextSync() {
+        failsNextSync = true;
     }
 
     public void losePower() {
@@ -54,6 +61,10 @@ public final class MemoryStore implements Store {
 
     @Override
     public void sync() {
+        if (failsNextSync) {
+            failsNextSync = false;
+            throw new UncheckedIOException(new IOException("input/output error"));
+        }
         synced = new TreeMap<>(entries);
     }
 

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.claims.ClaimSender;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.AnswerMessageListener;
@@ -66,7 +67,8 @@ public final class AnswerComponents implements AnswerMessageListener {
         clock = new AnswerClock(links.sites(), this::onTimeCorrected);
         finals = new FinalAnswerStore(parts.store());
         this.windowStore = windowStore;
-        sharedPlans = new SharedPlans(fleet, parts.store(), finals, windowStore.siteNumbers());
+        SyncedWindows ledger = windowStore.synced();
+        sharedPlans = new SharedPlans(fleet, parts.store(), finals, ledger.siteNumbers(), workerPool.hubThread());
         changed = new ChangedWindowPolicy(
                 fleet, finals, claims.sent(), links.membership().diskLosses());
 
@@ -74,22 +76,20 @@ public final class AnswerComponents implements AnswerMessageListener {
         publisher = new FinalPublisher(fleet, links, finals, claims, changed);
         expiry = new WindowExpiry(sharedPlans, finals, links, changed, publisher::isSureOfFleet);
         copies = new PeerCopyCoordinator(parts, windowStore, links, finals, publisher);
-        rollCall = new WindowSitesFinder(fleet, windowStore, links);
+        rollCall = new WindowSitesFinder(fleet, ledger, links);
         long heapBytes = parts.capacity().heapBytes();
-        var tails = new TailFetcher(parts.store(), windowStore::knownLog, links.tails(), heapBytes);
+        var tails = new TailFetcher(parts.store(), links.sites()::knownLog, links.tails(), heapBytes);
         var builder =
                 new LargeFinalBuilder(tails, workerPool, finals, heapBytes, publisher::isBlocked, publisher::show);
-        largeFinals = new LargeFinals(windowStore, sharedPlans, rollCall, publisher, changed, tails, builder);
-        evaluator =
-                new Evaluator(rollCall, windowStore, links, workerPool, largeFinals, publisher, changed, gate, budget);
+        largeFinals = new LargeFinals(ledger, sharedPlans, rollCall, publisher, changed, tails, builder);
+        evaluator = new Evaluator(rollCall, ledger, links, workerPool, largeFinals, publisher, changed, gate, budget);
         upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
         needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
         reader = new AnswerReader(sharedPlans, finals, expiry, links, clock);
-        var refinement =
-                new RefinementScheduler(links, windowStore, copies.finals(), copies.totals(), gate, workerPool);
+        var refinement = new RefinementScheduler(links, ledger, copies.finals(), copies.totals(), gate, workerPool);
         scheduler = new AnswerScheduler(
                 sharedPlans,
-                windowStore,
+                ledger,
                 links,
                 clock,
                 expiry,

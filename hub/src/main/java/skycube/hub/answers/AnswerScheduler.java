@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import skycube.cube.Now;
 import skycube.hub.answers.EvaluationSchedule.Urgency;
-import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.links.LinkState;
 
 /**
@@ -25,7 +25,7 @@ final class AnswerScheduler {
     private static final long DRIFT_MILLIS = 250;
 
     private final SharedPlans sharedPlans;
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final LinkState links;
     private final AnswerClock clock;
     private final WindowExpiry expiry;
@@ -48,7 +48,7 @@ final class AnswerScheduler {
 
     AnswerScheduler(
             SharedPlans sharedPlans,
-            WindowStore windowStore,
+            SyncedWindows ledger,
             LinkState links,
             AnswerClock clock,
             WindowExpiry expiry,
@@ -59,7 +59,7 @@ final class AnswerScheduler {
             EvaluationBudget budget,
             Evaluator evaluator) {
         this.sharedPlans = sharedPlans;
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.links = links;
         this.clock = clock;
         this.expiry = expiry;
@@ -69,8 +69,8 @@ final class AnswerScheduler {
         this.refinementScheduler = refinementScheduler;
         this.budget = budget;
         this.evaluator = evaluator;
-        siteChanges = new SiteChangeDetector(links.sites(), windowStore.siteNumbers());
-        policy = new EvaluationPolicy(windowStore, links, clock, gate, siteChanges);
+        siteChanges = new SiteChangeDetector(links.sites(), ledger.siteNumbers());
+        policy = new EvaluationPolicy(ledger, links, clock, gate, siteChanges);
         agenda = sharedPlans.agenda();
     }
 
@@ -95,7 +95,7 @@ final class AnswerScheduler {
         gate.review(sharedPlans.pendingAnswers(), now);
         plans.forEach(plan -> visit(plan, now));
         if (budget.isTrimDue(now)) {
-            budget.trim(sharedPlans.all(), windowStore, now);
+            budget.trim(sharedPlans.all(), ledger, now);
             links.sites().active().forEach(receiver -> receiver.orders().forgetIfOver(budget.orderBytes()));
         }
         evaluator.evaluate(now);

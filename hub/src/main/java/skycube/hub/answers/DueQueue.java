@@ -10,10 +10,11 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import skycube.cube.Now;
+import skycube.hub.model.HubThread;
 
 /**
  * Says which items need a visit: those that were woken, those whose time has come, and a share of those that must be
- * polled because no event will wake them. The order depends on no hash. Only the hub's thread uses it.
+ * polled because no event will wake them. The order depends on no hash.
  */
 final class DueQueue<T> {
     private record Appointment<T>(long at, long serial, T item) {}
@@ -23,15 +24,22 @@ final class DueQueue<T> {
     private final Map<T, Appointment<T>> byItem = new HashMap<>();
     private final SequencedSet<T> woken = new LinkedHashSet<>();
     private final SequencedSet<T> polled = new LinkedHashSet<>();
+    private final HubThread thread;
     private long serial;
+
+    DueQueue(HubThread thread) {
+        this.thread = thread;
+    }
 
     /** The item is visited in the next round. */
     void wake(T item) {
+        thread.check();
         woken.add(item);
     }
 
     /** The item is visited at that elapsed time, unless it is visited sooner. Each visit cancels all earlier requests. */
     void wakeAt(T item, long at) {
+        thread.check();
         Appointment<T> earlier = byItem.get(item);
         if (earlier == null || at < earlier.at) {
             cancelAppointment(item);
@@ -43,10 +51,12 @@ final class DueQueue<T> {
 
     /** The item is visited after the others that were polled before it: in the next round, if those are few. */
     void poll(T item) {
+        thread.check();
         polled.add(item);
     }
 
     void remove(T item) {
+        thread.check();
         woken.remove(item);
         polled.remove(item);
         cancelAppointment(item);

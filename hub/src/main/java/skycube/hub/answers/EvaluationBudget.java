@@ -5,12 +5,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.NumberedKeySet;
 import skycube.hub.asks.DecidingGroups;
-import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.SyncedWindows;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
 
@@ -55,20 +54,20 @@ final class EvaluationBudget {
     }
 
     /** About the most that an evaluation of that answer holds. */
-    static long bytesOf(PendingAnswer pending, WindowTotals windowTotals) {
+    static long bytesOf(PendingAnswer pending, WindowSnapshot snapshot) {
         SharedPlan sharedPlan = pending.sharedPlan();
         long slotBytes = SLOT_BYTES
                 * (sharedPlan.shape().width() + sharedPlan.plan().percentiles().size());
-        long keys = windowTotals.keys().size();
+        long keys = snapshot.keys().size();
         long finalBytes =
-                windowTotals.isOpen() ? 0 : Math.min(windowTotals.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
+                snapshot.isOpen() ? 0 : Math.min(snapshot.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
         if (!sharedPlan.groupsByLocation()) {
             return finalBytes + keys * (slotBytes + ROW_BYTES);
         }
         long panelKeys = keys * sharedPlan.panelsIn(pending.window());
         return finalBytes
                 + panelKeys * slotBytes
-                + Math.min(panelKeys, windowTotals.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
+                + Math.min(panelKeys, snapshot.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
     }
 
     /** The same for that many groups that are merged from panes. */
@@ -92,8 +91,8 @@ final class EvaluationBudget {
     }
 
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
-    boolean reserve(PendingAnswer pending, @Nullable WindowTotals windowTotals) {
-        long bytes = windowTotals == null ? 0 : bytesOf(pending, windowTotals) + nameBytesOf(windowTotals.keys());
+    boolean reserve(PendingAnswer pending, WindowSnapshot snapshot) {
+        long bytes = snapshot.hasTotals() ? bytesOf(pending, snapshot) + nameBytesOf(snapshot.keys()) : 0;
         return reserveBytes(pending, bytes);
     }
 
@@ -118,11 +117,11 @@ final class EvaluationBudget {
     }
 
     /** Has the pending answers that keep the most forget it until the rest fit. A reader then has an answer made again. */
-    void trim(Collection<SharedPlan> sharedPlans, WindowStore windowStore, Now now) {
+    void trim(Collection<SharedPlan> sharedPlans, SyncedWindows ledger, Now now) {
         record Kept(PendingAnswer pending, long bytes) {}
         List<Kept> all = sharedPlans.stream()
                 .flatMap(sharedPlan -> sharedPlan.pendingAnswers().values().stream())
-                .map(pending -> new Kept(pending, keptBytesOf(pending, windowStore)))
+                .map(pending -> new Kept(pending, keptBytesOf(pending, ledger)))
                 .toList();
         long excess = all.stream().mapToLong(Kept::bytes).sum() - keptBytes;
         if (excess > 0) {
@@ -140,15 +139,15 @@ final class EvaluationBudget {
         trimmedAt = now.elapsed();
     }
 
-    private static long keptBytesOf(PendingAnswer pending, WindowStore windowStore) {
+    private static long keptBytesOf(PendingAnswer pending, SyncedWindows ledger) {
         return pending.asks().nameBytes()
-                + pending.answer().keptBytes(kept -> kept.memoryBytes() + ownKeyBytes(kept, pending, windowStore));
+                + pending.answer().keptBytes(kept -> kept.memoryBytes() + ownKeyBytes(kept, pending, ledger));
     }
 
     /** An answer's keys cost nothing while its window's totals have them too. */
-    private static long ownKeyBytes(AnswerVersion shown, PendingAnswer pending, WindowStore windowStore) {
+    private static long ownKeyBytes(AnswerVersion shown, PendingAnswer pending, SyncedWindows ledger) {
         return shown.keys()
-                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(pending.windowId(), keys))
+                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !ledger.sharesKeys(pending.windowId(), keys))
                 .map(NumberedKeySet::heapBytes)
                 .orElse(0L);
     }

@@ -2,9 +2,8 @@ package skycube.hub.answers;
 
 import skycube.cube.Now;
 import skycube.hub.answers.EvaluationSchedule.Urgency;
-import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.SyncedWindows;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.SiteNumbers;
 import skycube.wire.FreshnessBudget;
@@ -17,7 +16,7 @@ final class EvaluationPolicy {
     /** By this long after a window's end, a site with the usual lateness and refresh has reported its seal. */
     private static final long SEALS_MILLIS = 7_000;
 
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final LinkState links;
     private final AnswerClock clock;
     private final CatchUpAnswerGate gate;
@@ -25,12 +24,12 @@ final class EvaluationPolicy {
     private long frameWaitMillis;
 
     EvaluationPolicy(
-            WindowStore windowStore,
+            SyncedWindows ledger,
             LinkState links,
             AnswerClock clock,
             CatchUpAnswerGate gate,
             SiteChangeDetector siteChanges) {
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.links = links;
         this.clock = clock;
         this.gate = gate;
@@ -59,7 +58,8 @@ final class EvaluationPolicy {
         if (pending.window().end() <= clock.time()) {
             return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
         }
-        boolean steers = !pending.sharedPlan().plan().listsAll() || windowStore.withholds(pending.windowId());
+        boolean steers = !pending.sharedPlan().plan().listsAll()
+                || ledger.snapshotOf(pending.windowId()).withholds();
         return steers ? Urgency.STEERING : Urgency.NONE;
     }
 
@@ -86,15 +86,14 @@ final class EvaluationPolicy {
         return pending.wasSeenRunning()
                 && clock.time() < sealsDueBy(pending)
                 && now.since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
-                && !windowStore.hasLostTotals(pending.windowId())
+                && !ledger.hasLostTotals(pending.windowId())
                 && awaitsSeals(pending);
     }
 
     private boolean awaitsSeals(PendingAnswer pending) {
-        WindowId id = pending.windowId();
-        int sealed = windowStore.isInMemory(id) && windowStore.totalsOf(id) instanceof WindowTotals totals
-                ? totals.sealedSites()
-                : 0;
+        int sealed = ledger.ifInMemory(pending.windowId())
+                .map(WindowSnapshot::sealedSites)
+                .orElse(0);
         return pending.sharedPlan().panes().isEmpty()
                 && sealed
                         < SiteNumbers.both(pending.sharedPlan().siteSet(), siteChanges.speaking())
@@ -105,6 +104,6 @@ final class EvaluationPolicy {
     private boolean restsOnPeer(PendingAnswer pending) {
         return pending.inquiry().isExpiredAtSite()
                 && links.peer().isUp()
-                && windowStore.totalsOf(pending.windowId()) == null;
+                && !ledger.snapshotOf(pending.windowId()).hasTotals();
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.model.HeapShare;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.BrokenRunException;
@@ -76,7 +76,7 @@ final class LargeFinalBuilder {
      * Merges the answer if all that it takes has come. If there is no room for another merge, the answer comes back by
      * {@link #nextToMerge}.
      */
-    void merge(PendingAnswer pending, WindowTotals totals, WindowSites roll) {
+    void merge(PendingAnswer pending, WindowSnapshot totals, WindowSites roll) {
         if (!roll.contributions().stream().allMatch(site -> MergeInput.hasAllOf(pending, site, tails.store()))) {
             return;
         }

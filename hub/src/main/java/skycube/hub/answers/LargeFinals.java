@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.links.TailRoutes;
 import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
@@ -22,7 +22,7 @@ import skycube.wire.TailMessage.Declined;
 
 /** Decides which final answers go to the {@link LargeFinalBuilder}, and has the tails fetched that they need. */
 final class LargeFinals {
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final SharedPlans plans;
     private final WindowSitesFinder rollCall;
     private final FinalPublisher publisher;
@@ -31,14 +31,14 @@ final class LargeFinals {
     private final LargeFinalBuilder builder;
 
     LargeFinals(
-            WindowStore windowStore,
+            SyncedWindows ledger,
             SharedPlans plans,
             WindowSitesFinder rollCall,
             FinalPublisher publisher,
             ChangedWindowPolicy changed,
             TailFetcher tails,
             LargeFinalBuilder builder) {
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.plans = plans;
         this.rollCall = rollCall;
         this.publisher = publisher;
@@ -88,7 +88,7 @@ final class LargeFinals {
     /** Calls on the builder if the answer needs it. Returns, by site, the asks for a merge if it needs one. */
     Optional<Map<String, Ask>> pursueFinal(EvaluationResult one, Now now) {
         PendingAnswer pending = one.pending();
-        boolean isFull = windowStore.full().contains(pending.windowId());
+        boolean isFull = ledger.full().contains(pending.windowId());
         if (!one.conclusion().result().exact()
                 && (pending.merge().isNeeded()
                         || (isFull && one.evaluation().needsManyPercentiles(one.conclusion())))) {
@@ -113,8 +113,8 @@ final class LargeFinals {
     Map<String, Ask> pursueMerge(PendingAnswer pending, Now now) {
         List<FleetSite> leftOut = changed.sitesToLeaveOut(pending);
         changed.syncNotes();
-        WindowTotals totals = rollCall.totalsOf(pending);
-        WindowSites roll = rollCall.call(pending, pending.windowId(), totals, leftOut, now);
+        WindowSnapshot totals = rollCall.snapshotOf(pending);
+        WindowSites roll = rollCall.call(pending, totals, leftOut, now);
         var asks = new TreeMap<String, Ask>();
         roll.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
         for (SiteContribution site : roll.contributions()) {
@@ -122,10 +122,10 @@ final class LargeFinals {
                 asks.put(site.site(), askFor(pending, !site.isComplete()));
             }
         }
-        pending.merge().setGroups(1 + (totals == null ? 0 : totals.mostGroups()));
+        pending.merge().setGroups(1 + totals.mostGroups());
         pending.merge().setAwaited(asks.keySet());
         if (publisher.mayBeFinal(pending, roll)
-                && totals != null
+                && totals.hasTotals()
                 && asks.isEmpty()
                 && publisher.mayStore(pending, roll, now)) {
             builder.merge(pending, totals, roll);

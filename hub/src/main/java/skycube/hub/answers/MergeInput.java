@@ -18,7 +18,7 @@ import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotalsByRow;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.tails.GroupReader;
 import skycube.hub.tails.PageRun;
 import skycube.hub.tails.StoredPageRun;
@@ -52,12 +52,12 @@ record MergeInput(List<Panel> panels, Map<StoredPageRun, TailId> tails) {
     }
 
     /** The hub must {@linkplain #hasAllOf have all} of each site. */
-    static MergeInput of(PendingAnswer pending, WindowTotals totals, List<SiteContribution> sites, TailStore store) {
+    static MergeInput of(PendingAnswer pending, WindowSnapshot totals, List<SiteContribution> sites, TailStore store) {
         var input = new MergeInput(new ArrayList<>(), new HashMap<>());
         for (List<SiteContribution> panel :
                 BoundsMerger.panels(pending.sharedPlan().plan(), sites)) {
             var stored = new ArrayList<PageRun>();
-            var exact = new ExactGroups(totals);
+            var exact = new ExactGroups(pending.sharedPlan().shape(), totals);
             for (SiteContribution site : panel) {
                 if (needsTail(pending, site)) {
                     var id = new TailId(site.site(), pending.mergedWindowId());
@@ -90,8 +90,8 @@ record MergeInput(List<Panel> panels, Map<StoredPageRun, TailId> tails) {
 
         private final Totals totals;
 
-        ExactGroups(WindowTotals window) {
-            shape = window.shape();
+        ExactGroups(ViewShape shape, WindowSnapshot window) {
+            this.shape = shape;
             keys = window.keys().snapshot();
             totals = new Totals(shape.folds());
         }

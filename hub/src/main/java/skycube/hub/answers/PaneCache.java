@@ -17,10 +17,10 @@ import skycube.cube.WindowSeries;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.PaneGroups;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.SiteContributionReader;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
 import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 
@@ -96,7 +96,7 @@ final class PaneCache {
      * The window's panes over just those sites. Two windows can differ in their sites, as after a write-off. It is empty while some
      * are still to be merged, since a turn has time for only a few.
      */
-    Optional<List<PaneSnapshot>> panesIn(Span window, List<SiteLocation> wanted, WindowStore store, Now now) {
+    Optional<List<PaneSnapshot>> panesIn(Span window, List<SiteLocation> wanted, SyncedWindows store, Now now) {
         List<SiteLocation> sites = use(wanted);
         groupsInTurn = now.elapsed() == turnAt ? groupsInTurn : 0;
         turnAt = now.elapsed();
@@ -163,19 +163,14 @@ final class PaneCache {
                 == key.sites.size();
     }
 
-    private PaneSnapshot read(WindowId id, List<SiteLocation> sites, WindowStore store) {
+    private PaneSnapshot read(WindowId id, List<SiteLocation> sites, SyncedWindows store) {
         boolean wasInMemory = store.isInMemory(id);
-        WindowTotals totals = store.totalsOf(id) instanceof WindowTotals found
-                        && found.shape().equals(plan.view().shape())
-                ? found
-                : null;
-        groupsInTurn += totals == null ? 0 : wasInMemory ? totals.keys().size() : totals.groupsOfAllSites();
-        SiteContributionReader reader = store.reader(id, totals);
+        WindowSnapshot snapshot = store.snapshotOf(id, plan.view().shape());
+        groupsInTurn += wasInMemory ? snapshot.keys().size() : snapshot.groupsOfAllSites();
         List<SiteContribution> parts = sites.stream()
-                .flatMap(site -> reader.contribution(site).stream())
+                .flatMap(site -> snapshot.contribution(site).stream())
                 .toList();
-        BoundedGroups groups =
-                new BoundsMerger(plan, totals == null ? new NumberedKeySet() : totals.keys(), parts).groups();
+        BoundedGroups groups = new BoundsMerger(plan, snapshot.keys(), parts).groups();
         return new PaneSnapshot(
                 id,
                 parts.stream().collect(Collectors.toMap(SiteContribution::site, PaneSnapshot.Part::of)),

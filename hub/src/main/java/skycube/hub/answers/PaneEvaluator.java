@@ -15,7 +15,7 @@ import skycube.cube.SiteLocation;
 import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
@@ -34,7 +34,7 @@ final class PaneEvaluator {
                     + " it one of them, so it has no answer before the final one";
 
     private final WindowSitesFinder rollCall;
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final LinkState links;
     private final WorkerPool workerPool;
     private final FinalPublisher publisher;
@@ -45,7 +45,7 @@ final class PaneEvaluator {
 
     PaneEvaluator(
             WindowSitesFinder rollCall,
-            WindowStore windowStore,
+            SyncedWindows ledger,
             LinkState links,
             WorkerPool workerPool,
             FinalPublisher publisher,
@@ -53,7 +53,7 @@ final class PaneEvaluator {
             CatchUpAnswerGate gate,
             EvaluationBudget budget) {
         this.rollCall = rollCall;
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.links = links;
         this.workerPool = workerPool;
         this.publisher = publisher;
@@ -73,7 +73,7 @@ final class PaneEvaluator {
             withhold(pending, now);
             return;
         }
-        cache.panesIn(pending.window(), rollCall.placesIn(pending, leftOut), windowStore, now)
+        cache.panesIn(pending.window(), rollCall.placesIn(pending, leftOut), ledger, now)
                 .ifPresentOrElse(panes -> begin(pending, leftOut, panes, cache, now), pending::postpone);
     }
 
@@ -84,12 +84,12 @@ final class PaneEvaluator {
         pending.want(asksFor(roll, panes, cache), OpenWindowSteering.Haste.NONE, now);
         pending.expectSitesOf(roll);
         if (budget.isNearlyTooLarge(bytesOf(pending, cache))) {
-            panes.stream().filter(PaneSnapshot::isGrowing).map(PaneSnapshot::id).forEach(windowStore::markFull);
+            panes.stream().filter(PaneSnapshot::isGrowing).map(PaneSnapshot::id).forEach(ledger::markFull);
         }
         if (publisher.hasEnded(pending.window()) && panes.stream().anyMatch(pane -> isUnattainable(pane, cache))) {
             pending.evaluateWholeNext();
         }
-        if (panes.stream().anyMatch(pane -> windowStore.hasLostTotals(pane.id()))) {
+        if (panes.stream().anyMatch(pane -> ledger.hasLostTotals(pane.id()))) {
             withhold(pending, now);
         } else if (sites.stream().anyMatch(SitePaneCoverage::hasGap)) {
             pending.onAwaitingPanes(now);
@@ -104,7 +104,7 @@ final class PaneEvaluator {
             List<SiteLocation> heard = rollCall.placesIn(pending, leftOut).stream()
                     .filter(place -> names.contains(place.site()))
                     .toList();
-            cache.panesIn(pending.window(), heard, windowStore, now)
+            cache.panesIn(pending.window(), heard, ledger, now)
                     .filter(_ -> budget.reserveBytes(pending, bytesOf(pending, cache)))
                     .ifPresentOrElse(ofHeard -> conclude(pending, roll, sites, ofHeard, cache), pending::postpone);
         }
@@ -202,7 +202,7 @@ final class PaneEvaluator {
         PaneSnapshot.Part part = pane.parts().get(site.site().name());
         boolean isLacking = part == null || !part.isComplete();
         boolean isWanted = isLacking
-                ? !windowStore.isFollowed(site.site().name(), site.chain(), pane.id())
+                ? !ledger.isFollowed(site.site().name(), site.chain(), pane.id())
                 : requireNonNull(part).withholds() && !isUnattainable(pane, cache);
         return isWanted
                 ? Optional.of(new Ask(
@@ -216,6 +216,6 @@ final class PaneEvaluator {
     }
 
     private boolean isUnattainable(PaneSnapshot pane, PaneCache cache) {
-        return cache.isUnattainable(pane.id().window()) || windowStore.full().contains(pane.id());
+        return cache.isUnattainable(pane.id().window()) || ledger.full().contains(pane.id());
     }
 }

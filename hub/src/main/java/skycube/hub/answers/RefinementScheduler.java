@@ -6,9 +6,8 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.asks.SiteOrderBatcher;
 import skycube.hub.ledger.SiteTotals;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
@@ -32,7 +31,7 @@ final class RefinementScheduler {
     private static final long OVERDUE_MILLIS = 30_000;
 
     private final LinkState links;
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final FinalsCopier copier;
     private final SiteTotalsCopier totalsCopier;
     private final CatchUpAnswerGate gate;
@@ -40,14 +39,14 @@ final class RefinementScheduler {
 
     RefinementScheduler(
             LinkState links,
-            WindowStore windowStore,
+            SyncedWindows ledger,
             FinalsCopier copier,
             SiteTotalsCopier totalsCopier,
             CatchUpAnswerGate gate,
             WorkerPool workerPool) {
         this.workerPool = workerPool;
         this.links = links;
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.copier = copier;
         this.totalsCopier = totalsCopier;
         this.gate = gate;
@@ -144,13 +143,13 @@ final class RefinementScheduler {
     private boolean isWorthAsking(SiteReceiver receiver, Ask ask) {
         return !ask.restart()
                 || (receiver.progress().sealedBefore() >= ask.window().end()
-                        && !windowStore.isFollowed(receiver.site().name(), receiver.chain(), windowIdOf(ask))
+                        && !ledger.isFollowed(receiver.site().name(), receiver.chain(), windowIdOf(ask))
                         && !hasSeal(receiver, windowIdOf(ask)));
     }
 
     /** A seal that has just come is in memory. The disk has thousands of windows for a site that was long away. */
     private boolean hasSeal(SiteReceiver receiver, WindowId windowId) {
-        SiteTotals siteTotals = windowStore.isInMemory(windowId) ? siteTotalsOf(receiver, windowId) : null;
+        SiteTotals siteTotals = ledger.isInMemory(windowId) ? siteTotalsOf(receiver, windowId) : null;
         return siteTotals != null && siteTotals.isComplete() && siteTotals.follows(receiver.chain());
     }
 
@@ -159,10 +158,7 @@ final class RefinementScheduler {
     }
 
     private @Nullable SiteTotals siteTotalsOf(SiteReceiver receiver, WindowId id) {
-        WindowTotals windowTotals = windowStore.totalsOf(id);
-        return windowTotals == null
-                ? null
-                : windowTotals.siteTotals(receiver.site().name());
+        return ledger.snapshotOf(id).siteTotals(receiver.site().name());
     }
 
     /** Whether this hub wants what the other has no reason to ask for: more for a reader, or what it missed while away. */

@@ -22,6 +22,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
@@ -74,7 +75,12 @@ final class SharedPlan {
 
     /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
-        this(plan, Optional.empty(), fleet, new SiteSelection.Pool(new SiteNumbers()), new DueQueue<>());
+        this(
+                plan,
+                Optional.empty(),
+                fleet,
+                new SiteSelection.Pool(new SiteNumbers(new HubThread())),
+                new DueQueue<>(new HubThread()));
     }
 
     SharedPlan(

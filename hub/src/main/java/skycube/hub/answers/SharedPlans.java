@@ -29,6 +29,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubThread;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.SlidingPanePolicy;
@@ -68,13 +69,14 @@ public final class SharedPlans implements KnownViews {
     private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
-    private final DueQueue<SharedPlan> agenda = new DueQueue<>();
+    private final DueQueue<SharedPlan> agenda;
     private Fleet fleet;
     private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
     private BiConsumer<LiveQueryState, View> onNewFingerprint = (_, _) -> {};
 
-    SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers) {
+    SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
+        agenda = new DueQueue<>(thread);
         this.siteNumbers = siteNumbers;
         selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;

@@ -10,7 +10,7 @@ import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.PercentileBandPlanner;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
@@ -38,7 +38,7 @@ final class SiteSteeringPlanner {
             Map<String, OpenWindowSteering.Wish> wishes,
             Map<String, Ask> asks) {}
 
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final LinkState links;
     private final WorkerPool workerPool;
     /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
@@ -48,8 +48,8 @@ final class SiteSteeringPlanner {
     private long allHeardSince = Now.LONG_AGO;
     private long clusterTime;
 
-    SiteSteeringPlanner(WindowStore windowStore, LinkState links, WorkerPool workerPool) {
-        this.windowStore = windowStore;
+    SiteSteeringPlanner(SyncedWindows ledger, LinkState links, WorkerPool workerPool) {
+        this.ledger = ledger;
         this.links = links;
         this.workerPool = workerPool;
     }
@@ -170,7 +170,7 @@ final class SiteSteeringPlanner {
     private boolean isOwedUse(PendingAnswer pending, long time) {
         return pending.window().contains(time)
                 && time - pending.window().start() >= YOUNG_MILLIS
-                && !windowStore.full().contains(pending.windowId());
+                && !ledger.full().contains(pending.windowId());
     }
 
     private boolean hasNewChain(PendingAnswer pending, Now now) {

@@ -56,7 +56,7 @@ final class SiteTotalsCopier {
     private final SiteTotalsSender sender;
 
     SiteTotalsCopier(WindowStore windowStore, PeerHub peer, long heapBytes) {
-        sender = new SiteTotalsSender(windowStore, heapBytes);
+        sender = new SiteTotalsSender(windowStore.synced(), heapBytes);
         this.windowStore = windowStore;
         this.peer = peer;
     }

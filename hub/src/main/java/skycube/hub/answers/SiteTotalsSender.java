@@ -3,8 +3,8 @@ package skycube.hub.answers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import skycube.hub.ledger.OutgoingSiteTotals;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HeapShare;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
@@ -16,13 +16,13 @@ final class SiteTotalsSender {
 
     private record Transfer(SiteTotalsWanted request, OutgoingSiteTotals siteTotals, int nextPart) {}
 
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final long maxHeldBytes;
     private final Deque<SiteTotalsWanted> wanted = new ArrayDeque<>();
     private final Deque<Transfer> transfers = new ArrayDeque<>();
 
-    SiteTotalsSender(WindowStore windowStore, long heapBytes) {
-        this.windowStore = windowStore;
+    SiteTotalsSender(SyncedWindows ledger, long heapBytes) {
+        this.ledger = ledger;
         maxHeldBytes = HeapShare.PEER_COPIES.of(heapBytes);
     }
 
@@ -47,8 +47,7 @@ final class SiteTotalsSender {
                                 .sum()
                         <= maxHeldBytes) {
             SiteTotalsWanted request = wanted.remove();
-            windowStore
-                    .copyOf(new WindowId(request.view(), request.window()), request.site())
+            ledger.copyOf(new WindowId(request.view(), request.window()), request.site())
                     .ifPresent(siteTotals -> transfers.add(new Transfer(request, siteTotals, 0)));
         }
     }

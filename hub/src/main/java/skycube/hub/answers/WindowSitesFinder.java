@@ -11,12 +11,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.ViewShape;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.SiteContributionReader;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.links.SiteRecency;
@@ -29,14 +27,14 @@ final class WindowSitesFinder {
     /** A site that has restarted gives receipts before its first frame comes, and the 15 s run from those. */
     private static final long FIRST_FRAME_MILLIS = 2_000;
 
-    private final WindowStore windowStore;
+    private final SyncedWindows ledger;
     private final LinkState links;
     private Fleet fleet;
     private List<Fleet> alternatives = List.of();
 
-    WindowSitesFinder(Fleet fleet, WindowStore windowStore, LinkState links) {
+    WindowSitesFinder(Fleet fleet, SyncedWindows ledger, LinkState links) {
         this.fleet = fleet;
-        this.windowStore = windowStore;
+        this.ledger = ledger;
         this.links = links;
     }
 
@@ -55,16 +53,13 @@ final class WindowSitesFinder {
         return isNews;
     }
 
-    @Nullable
-    WindowTotals totalsOf(PendingAnswer pending) {
-        return totalsOf(pending.windowId(), pending.sharedPlan().shape());
+    WindowSnapshot snapshotOf(PendingAnswer pending) {
+        return ledger.snapshotOf(pending.windowId(), pending.sharedPlan().shape());
     }
 
     /** @param leftOut see {@link ChangedWindowPolicy#sitesToLeaveOut} */
-    WindowSites call(
-            PendingAnswer pending, WindowId id, @Nullable WindowTotals windowTotals, List<FleetSite> leftOut, Now now) {
-        SiteContributionReader reader = windowStore.reader(id, windowTotals);
-        return call(pending, reader, site -> contributionOf(site, pending, reader, leftOut), now);
+    WindowSites call(PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut, Now now) {
+        return call(pending, snapshot, site -> contributionOf(site, pending, snapshot, leftOut), now);
     }
 
     /** Where the sites are whose totals count in the window. */
@@ -83,11 +78,10 @@ final class WindowSitesFinder {
             Consumer<SitePaneCoverage> listener,
             Now now) {
         WindowId last = panes.getLast().id();
-        SiteContributionReader reader =
-                windowStore.reader(last, totalsOf(last, pending.sharedPlan().shape()));
+        WindowSnapshot snapshot = ledger.snapshotOf(last, pending.sharedPlan().shape());
         return call(
                 pending,
-                reader,
+                snapshot,
                 member -> {
                     SiteLocation place = member.placeAt(pending.window().start());
                     var site = new SitePaneCoverage(member.name(), panes);
@@ -106,7 +100,7 @@ final class WindowSitesFinder {
 
     private WindowSites call(
             PendingAnswer pending,
-            SiteContributionReader reader,
+            WindowSnapshot snapshot,
             Function<FleetSite, Optional<SiteContribution>> partOf,
             Now now) {
         Span window = pending.window();
@@ -133,7 +127,7 @@ final class WindowSitesFinder {
                 roll.keptFrom().put(site.name(), kept);
             }
             if (part.isEmpty() || !part.get().isComplete()) {
-                noteOpen(links.sites().get(site.name()), part.orElse(null), window, reader, roll, now);
+                noteOpen(links.sites().get(site.name()), part.orElse(null), window, snapshot, roll, now);
             }
         }
         return roll;
@@ -148,9 +142,9 @@ final class WindowSitesFinder {
 
     /** A site that starts over after a loss stays in the answer, so that its entry can carry the mark. */
     private static Optional<SiteContribution> contributionOf(
-            FleetSite site, PendingAnswer pending, SiteContributionReader reader, List<FleetSite> leftOut) {
+            FleetSite site, PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut) {
         SiteLocation place = site.placeAt(pending.window().start());
-        Optional<SiteContribution> part = reader.contribution(place);
+        Optional<SiteContribution> part = snapshot.contribution(place);
         return leftOut.contains(site)
                         || (part.isEmpty() && pending.sharedPlan().startsOver(site.name(), pending.window()))
                 ? Optional.of(SiteContribution.atStartOfLog(place))
@@ -161,15 +155,15 @@ final class WindowSitesFinder {
             SiteReceiver receiver,
             @Nullable SiteContribution part,
             Span window,
-            SiteContributionReader reader,
+            WindowSnapshot snapshot,
             WindowSites roll,
             Now now) {
         String site = receiver.site().name();
-        boolean isFollowed = part != null && reader.isFollowed(site, receiver.chain());
+        boolean isFollowed = part != null && snapshot.isFollowed(site, receiver.chain());
         roll.open()
                 .add(
                         site,
-                        windowStore.siteNumbers().of(site),
+                        ledger.siteNumbers().of(site),
                         isFollowed,
                         receiver.progress().silentProducers());
         SiteRecency recency = receiver.recency();
@@ -184,13 +178,8 @@ final class WindowSitesFinder {
                         .addCut(
                                 site,
                                 recency.cutTimeOf(
-                                        part, windowStore.knownLog(site).position()));
+                                        part, links.sites().knownLog(site).position()));
             }
         }
-    }
-
-    private @Nullable WindowTotals totalsOf(WindowId id, ViewShape shape) {
-        WindowTotals windowTotals = windowStore.totalsOf(id);
-        return windowTotals != null && windowTotals.shape().equals(shape) ? windowTotals : null;
     }
 }

@@ -5,8 +5,8 @@ import java.util.Set;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.LinkState;
 import skycube.wire.QueryDefinition;
 
@@ -52,7 +52,7 @@ final class WindowTotalsUpkeep {
     void markFullIfDue(Now now) {
         if (now.since(weighedAt) >= WEIGH_MILLIS) {
             weighedAt = now.elapsed();
-            grown.stream().filter(this::isNearlyTooLarge).forEach(windowStore::markFull);
+            grown.stream().filter(this::isNearlyTooLarge).forEach(windowStore.synced()::markFull);
             grown.clear();
         }
     }
@@ -71,13 +71,12 @@ final class WindowTotalsUpkeep {
 
     /** What an evaluation takes depends on the plan, which the window store does not know. Not every open window is evaluated. */
     private boolean isNearlyTooLarge(WindowId id) {
-        return windowStore.isInMemory(id)
-                && windowStore.totalsOf(id) instanceof WindowTotals windowTotals
+        return windowStore.synced().ifInMemory(id).orElse(null) instanceof WindowSnapshot snapshot
                 && sharedPlans
                         .ofWindow(id)
                         .map(sharedPlan -> sharedPlan.pendingAnswers().get(id.window()))
                         .anyMatch(pending -> pending != null
-                                && budget.isNearlyTooLarge(EvaluationBudget.bytesOf(pending, windowTotals)));
+                                && budget.isNearlyTooLarge(EvaluationBudget.bytesOf(pending, snapshot)));
     }
 
     /**

@@ -11,7 +11,6 @@ import skycube.cube.Now;
 import skycube.cube.SchemaGrowth;
 import skycube.hub.answers.AnswerComponents;
 import skycube.hub.claims.ClaimSender;
-import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -34,7 +33,6 @@ public final class ActiveFleet {
     private final String self;
     private final Fleet file;
     private final Store store;
-    private final WindowStore windowStore;
     private final LinkComponents links;
     private final AnswerComponents answers;
     private final ClaimSender claims;
@@ -52,7 +50,6 @@ public final class ActiveFleet {
             String self,
             Fleet file,
             Store store,
-            WindowStore windowStore,
             LinkComponents links,
             AnswerComponents answers,
             ClaimSender claims,
@@ -61,7 +58,7 @@ public final class ActiveFleet {
         this.self = self;
         this.file = file;
         this.store = store;
-        this.windowStore = windowStore;
+
         this.links = links;
         this.answers = answers;
         fleet = read(store, KEY).orElse(file);
@@ -199,9 +196,7 @@ public final class ActiveFleet {
         digest = fleet.digest();
         links.onFleet(fleet, now);
         claims.onFleet(fleet);
-        fleet.sites().stream()
-                .filter(windowStore::applyLosses)
-                .forEach(site -> links.sites().get(site.name()).dropChain());
+        fleet.sites().forEach(links.sites()::applyLosses);
         answers.onFleet(fleet);
         RemovedHubWindows.read(store).ifPresent(removal -> answers.setRemovedAt(removal.upTo()));
     }

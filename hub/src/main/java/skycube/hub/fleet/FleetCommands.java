@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.links.SiteReceiver;
 import skycube.wire.Fleet;

@@ -68,7 +68,8 @@ final class AtomicWrite implements Consumer<Store.Change> {
                     new Store.Put(COUNT_KEY, new ByteWriter().varint(pieces).toArray())));
             applyStaged(store, pieces);
         } else if (!unstaged.isEmpty()) {
-            store.write(unstaged);
+            store.write(List.copyOf(unstaged));
+            unstaged.clear();
         }
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -44,6 +46,7 @@ final class CoverageTable {
     }
 
     private final SiteNumbers siteNumbers;
+    private final Map<String, Long> heardSeals = new HashMap<>();
     private final Long2ObjectOpenHashMap<ViewCoverage> byView = new Long2ObjectOpenHashMap<>();
     private final List<@Nullable ViewCoverage> byNumber = new ArrayList<>();
     private final BitSet usedNumbers = new BitSet();
@@ -70,6 +73,15 @@ final class CoverageTable {
     /** For reading only. */
     ViewCoverage of(long view) {
         return byView.getOrDefault(view, UNREPORTED);
+    }
+
+    void onSealHeard(String site, long sealedBefore) {
+        heardSeals.put(site, sealedBefore);
+    }
+
+    /** How far the site had sealed by its last frame since the hub started, or the greatest long if there was none. */
+    long heardSealOf(String site) {
+        return heardSeals.getOrDefault(site, Long.MAX_VALUE);
     }
 
     /** The view's row, made ready for that site. */
@@ -121,11 +133,11 @@ final class CoverageTable {
     }
 
     /** Drops the marks that say nothing of any unfinished window, and the views that no query needs and a site has abandoned. */
-    void tidy(LongFunction<List<WindowSeries>> unfinished, LogProgressStore logs) {
+    void tidy(LongFunction<List<WindowSeries>> unfinished) {
         for (ViewCoverage row : rows().toList()) {
             List<WindowSeries> needed = unfinished.apply(row.view);
             if (row.hasUnreportedMarks || needed.isEmpty()) {
-                tidy(row, needed, logs);
+                tidy(row, needed);
             }
             if (row.isEmpty()) {
                 byView.remove(row.view);
@@ -150,12 +162,12 @@ final class CoverageTable {
         unsaved.clear();
     }
 
-    private void tidy(ViewCoverage row, List<WindowSeries> needed, LogProgressStore logs) {
+    private void tidy(ViewCoverage row, List<WindowSeries> needed) {
         row.hasUnreportedMarks = false;
         for (int site = 0; site < row.siteLimit(); site++) {
             if (row.of(site) instanceof SiteViewCoverage old) {
                 SiteViewCoverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
-                long sealedBefore = needed.isEmpty() ? logs.heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
+                long sealedBefore = needed.isEmpty() ? heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
                 set(row, site, sealedBefore == Long.MAX_VALUE ? pruned : pruned.unlessAbandoned(sealedBefore));
                 row.hasUnreportedMarks |= pruned.hasUnreportedMarks();
             }

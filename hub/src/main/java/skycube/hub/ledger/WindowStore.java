@@ -14,10 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.cube.NumberedKeySet;
-import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
@@ -27,14 +24,16 @@ import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.FleetSite;
 import skycube.wire.Frame;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 
-/** Holds every site's totals. Reports take effect in memory and reach the disk in one step, {@link #commit}. */
+/**
+ * Holds every site's totals, and makes all changes to them. Reports take effect in memory first, and reach the disk as one
+ * {@link Commit}. The totals can be read only through {@link #synced}.
+ */
 public final class WindowStore {
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
@@ -58,7 +57,7 @@ public final class WindowStore {
     /**
      * Which of a view's windows have changed for some sites: those named, and all that start at {@code grownFrom} or later.
      *
-     * @param sites by their {@link #siteNumbers}
+     * @param sites by their {@link SiteNumbers}
      * @param unfinished whether more of them is on its way
      * @param hasStatuses false if no window has begun, been sealed, or had anything withheld
      * @param mostKeys no named window has more keys than this
@@ -79,15 +78,16 @@ public final class WindowStore {
     private final WindowTotalsBudget budget;
     private final SiteQuota quota;
     private final long heapBytes;
-    private final SiteNumbers siteNumbers = new SiteNumbers();
+    private final SiteNumbers siteNumbers;
 
     private final CoverageTable coverage;
-    private final LogProgressStore logs;
+    private final SyncedWindows synced;
 
     public WindowStore(Store store, WorkerPool workerPool, HubCapacity capacity, Now now) {
         this.store = store;
         this.workerPool = workerPool;
         heapBytes = Math.max(LEAST_HEAP_BYTES, capacity.heapBytes());
+        siteNumbers = new SiteNumbers(workerPool.hubThread());
         AtomicWrite.recover(store);
         windowCache = new WindowCache(store, workerPool, heapBytes, now);
         quota = new SiteQuota(capacity.heapBytes(), store);
@@ -95,33 +95,27 @@ public final class WindowStore {
         AtomicWrite migration = newWrite();
         coverage = new CoverageTable(store, siteNumbers, migration);
         migration.commit();
-        logs = new LogProgressStore(store);
+        synced = new SyncedWindows(
+                windowCache,
+                coverage,
+                budget,
+                siteNumbers,
+                workerPool.hubThread(),
+                HeapShare.EVALUATIONS.of(heapBytes),
+                Commit.empty(store));
     }
 
-    /** The numbers by which all parts of the hub know the sites. */
-    public SiteNumbers siteNumbers() {
-        return siteNumbers;
+    public SyncedWindows synced() {
+        return synced;
     }
 
-    public CountedLogPrefix knownLog(String site) {
-        return logs.of(site);
-    }
-
-    /** Forgets all totals of the site if it has lost data since they came. Returns whether it did. */
-    public boolean applyLosses(FleetSite site) {
-        String name = site.name();
-        if (site.losses().isEmpty()
-                || site.losses().getLast().epoch() == knownLog(name).lossEpoch()) {
-            return false;
-        }
+    /** Forgets all totals of a site that has lost data. */
+    public void dropSite(String site) {
         // The coverage marks go first: with a coverage mark, a window without the site's totals would count as empty
         // after a crash.
-        dropCoverageMarks(name);
-        windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, name));
+        dropCoverageMarks(site);
+        windowCache.forEach(windowTotals -> removeSiteTotals(windowTotals, site));
         recountQuota();
-        store.write(logs.onLoss(name, site.losses().getLast()));
-        store.sync();
-        return true;
     }
 
     /** How many series the site's coverage marks of that view have. Each report of the view goes through them. */
@@ -142,75 +136,10 @@ public final class WindowStore {
 
     /** The site's present chain must be dropped too, since its next report would claim every window of its series. */
     public void dropCoverageMarks(String site) {
+        AtomicWrite changes = beginDiscarding();
         coverage.drop(site);
-        AtomicWrite changes = newWrite();
         coverage.save(changes);
         changes.commit();
-    }
-
-    public @Nullable WindowTotals totalsOf(WindowId id) {
-        return windowCache.find(id);
-    }
-
-    /** Whether {@link #totalsOf} would return it without reading the disk. Those in use are. */
-    public boolean isInMemory(WindowId id) {
-        return windowCache.isInMemory(id);
-    }
-
-    /** Whether those keys, or a snapshot of them, belong to that window as it is in memory. */
-    public boolean sharesKeys(WindowId id, NumberedKeySet keys) {
-        return windowCache
-                .ifInMemory(id)
-                .filter(windowTotals -> windowTotals.keys().lineage() == keys.lineage())
-                .isPresent();
-    }
-
-    /** Whether some site holds back part of that window. */
-    public boolean withholds(WindowId id) {
-        WindowTotals windowTotals = windowCache.find(id);
-        return windowTotals != null && windowTotals.withholds();
-    }
-
-    /** Looks up once what all sites share of that window. Any thread may use the result until the next commit or tidying. */
-    public SiteContributionReader reader(WindowId id, @Nullable WindowTotals windowTotals) {
-        return new SiteContributionReader(
-                id.window(), windowTotals, coverage.of(id.view()), windowCache.wasCleared(id), siteNumbers, logs);
-    }
-
-    public Optional<SiteContribution> contribution(
-            SiteLocation place, WindowId id, @Nullable WindowTotals windowTotals) {
-        return reader(id, windowTotals).contribution(place);
-    }
-
-    public boolean isFollowed(String site, FrameChainId chain, WindowId id) {
-        return reader(id, null).isFollowed(site, chain);
-    }
-
-    /** The windows that have, or are bound to get, more groups than one may hold. */
-    public Set<WindowId> full() {
-        return budget.full();
-    }
-
-    /** How far the site had sealed by the last frame that is stored, or the greatest long if that is not known. */
-    public long newestSealOf(String site) {
-        return logs.newestSealOf(site);
-    }
-
-    /** How far the hub has heard the site seal in any history whose loss was accepted, or 0. */
-    public long lostSealOf(String site) {
-        return logs.lostSealOf(site);
-    }
-
-    public void markFull(WindowId id) {
-        budget.markFull(id);
-    }
-
-    /**
-     * Whether a failure has cost that window totals which answers may have shown. It fills again as the sites repeat the
-     * window, but only a final answer is sure not to regress from those.
-     */
-    public boolean hasLostTotals(WindowId id) {
-        return windowCache.hasLostTotals(id);
     }
 
     /** Migrates the totals of a release without nulls. Call it at the start, once the views are known. */
@@ -245,62 +174,59 @@ public final class WindowStore {
 
     /** Notes that answers for those windows were shown from totals which they no longer have. */
     public void markLost(Stream<WindowId> ids) {
-        AtomicWrite changes = newWrite();
+        AtomicWrite changes = beginDiscarding();
         ids.forEach(id -> windowCache.discardAsLost(id, changes));
         changes.commit();
     }
 
-    /**
-     * One site's totals, for the other hub to {@link #learnFrom}. Empty if there are none, or if without their keys they take more of the
-     * heap than an evaluation may, so that no reader can have seen them.
-     */
-    public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
-        return Optional.ofNullable(windowCache.find(id))
-                .flatMap(windowTotals -> windowTotals.copyOf(site, HeapShare.EVALUATIONS.of(heapBytes)));
-    }
-
     /** Syncs what it has learned. Empty if the copy is ahead of this hub's totals, and must be offered again later. */
     public Optional<News> learnFrom(WindowId id, String site, IncomingSiteTotals copy) {
-        AtomicWrite changes = newWrite();
+        Commit commit = beginCommit();
         if (!(windowCache.find(id) instanceof WindowTotals windowTotals
-                && windowTotals.learnFrom(site, copy, changes))) {
+                && windowTotals.learnFrom(site, copy, commit.changes()))) {
+            commit.onNothingChanged();
             return Optional.empty();
         }
-        changes.commit();
-        store.sync();
-        windowCache.onChanged(windowTotals);
-        return Optional.of(new News(
+        var news = new News(
                 id.view(),
                 siteNumbers.setOf(Stream.of(site)),
                 Set.of(id.window()),
                 false,
                 Long.MAX_VALUE,
                 true,
-                windowTotals.keys().size()));
+                windowTotals.keys().size());
+        List<News> learnt = commit.applied(List.of(news)).sync();
+        windowCache.onChanged(windowTotals);
+        return Optional.of(learnt.getFirst());
     }
 
     /**
-     * Applies the frames and syncs them.
+     * Applies the frames in memory. Another thread may sync the result.
      *
+     * @param alongside other changes, which reach the disk if and only if the frames do
      * @param copies how many copies of a window's totals the answers that rest on it hold
      */
-    public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
-        AtomicWrite changes = newWrite();
-        var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, changes);
+    public Commit apply(List<Arrival> arrivals, List<Store.Change> alongside, ToIntFunction<WindowId> copies) {
+        Commit commit = beginCommit();
+        var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, commit.changes());
         List<ViewReportApplier> views = sortByView(arrivals, shared);
-        arrivals.forEach(arrival -> logs.onArrival(arrival).forEach(changes));
+        alongside.forEach(commit.changes());
         windowCache.leaveRoomFor(coverage.heapBytes()
                 + arrivals.stream().mapToLong(one -> one.frame().heapBytes()).sum());
         List<List<News>> news = workerPool.map(views, ViewReportApplier::apply);
         windowCache.leaveRoomFor(coverage.heapBytes());
         budget.onGrown(views.stream().flatMap(view -> view.grown().stream()).toList(), copies);
-        changes.commit();
-        store.sync();
-        return news.stream().flatMap(List::stream).toList();
+        return commit.applied(news.stream().flatMap(List::stream).toList());
+    }
+
+    /** Applies the frames and syncs them, with no other changes. */
+    public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
+        return apply(arrivals, List.of(), copies).sync();
     }
 
     /** Takes the sealed windows out of memory that no answer needs any more. */
     public void release(Predicate<WindowId> isNeeded) {
+        synced.onChanging(Commit.empty(store));
         windowCache.release(isNeeded);
     }
 
@@ -316,9 +242,9 @@ public final class WindowStore {
             BiPredicate<String, Span> hasLeftBy,
             long memoryBytes,
             Now now) {
+        AtomicWrite changes = beginDiscarding();
         windowCache.trim(memoryBytes, now);
-        AtomicWrite changes = newWrite();
-        coverage.tidy(unfinished, logs);
+        coverage.tidy(unfinished);
         coverage.save(changes);
         for (WindowId id : windowCache.unusedFor(LINGER_MILLIS, isNeeded)) {
             budget.onDiscarded(id);
@@ -326,6 +252,18 @@ public final class WindowStore {
         }
         changes.commit();
         recountQuota();
+    }
+
+    private Commit beginCommit() {
+        var commit = new Commit(store, newWrite());
+        synced.onChanging(commit);
+        return commit;
+    }
+
+    /** Changes that only take totals away need no sync. If a crash undoes them, the hub knows more and not less. */
+    private AtomicWrite beginDiscarding() {
+        synced.onChanging(Commit.empty(store));
+        return newWrite();
     }
 
     private AtomicWrite newWrite() {
@@ -354,6 +292,7 @@ public final class WindowStore {
         var bySite = new LinkedHashMap<Integer, List<ReportInCommit>>();
         for (Arrival arrival : arrivals) {
             int site = siteNumbers.of(arrival.site());
+            coverage.onSealHeard(arrival.site(), arrival.progress().sealedBefore());
             List<ReportInCommit> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
             for (Report report : arrival.frame().reports()) {
                 var filed = new ReportInCommit(arrival, site, report, coverage.rowFor(report.view(), site));

@@ -25,7 +25,7 @@ import skycube.wire.Report.Withheld;
  *
  * <p>On disk it is its {@link WindowTotalsFormat}, and replaying them gives what it holds in memory. A body is its {@link Kind}, and what that names.
  */
-public final class WindowTotals {
+final class WindowTotals {
     enum Kind {
         /** A {@link PendingUpdate}. */
         POSTING,
@@ -70,20 +70,21 @@ public final class WindowTotals {
         return id;
     }
 
-    public ViewShape shape() {
+    ViewShape shape() {
         return shape;
     }
 
-    public NumberedKeySet keys() {
+    NumberedKeySet keys() {
         return keys;
     }
 
-    public @Nullable SiteTotals siteTotals(String site) {
+    @Nullable
+    SiteTotals siteTotals(String site) {
         return bySite.find(site);
     }
 
     /** Each group counts once for each site that has it. */
-    public long groupsOfAllSites() {
+    long groupsOfAllSites() {
         return bySite.get(Sum.GROUPS);
     }
 
@@ -96,12 +97,12 @@ public final class WindowTotals {
     }
 
     /** How many sites have sealed it. */
-    public int sealedSites() {
+    int sealedSites() {
         return bySite.size() - (int) bySite.get(Sum.OPEN_SITES);
     }
 
     /** Whether some site that has reported the window has yet to seal it. */
-    public boolean isOpen() {
+    boolean isOpen() {
         return bySite.get(Sum.OPEN_SITES) > 0;
     }
 
@@ -199,7 +200,7 @@ public final class WindowTotals {
     }
 
     /** The most groups that it can come to have, if each record that the sites' totals lack is one. */
-    public long mostGroups() {
+    long mostGroups() {
         return keys.size()
                 + withheld().stream()
                         .mapToLong(withheld -> withheld.totals()[0])

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage.EncodedFrame;

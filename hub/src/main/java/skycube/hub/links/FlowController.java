@@ -3,7 +3,7 @@ package skycube.hub.links;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import skycube.cube.Now;
-import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.model.HubCapacity;
 import skycube.wire.Catalog;
 import skycube.wire.FlowMessage;
@@ -13,7 +13,7 @@ import skycube.wire.FlowMessage.FlowControl;
 final class FlowController {
     private final HubCapacity capacity;
     private final BacklogPace pace;
-    private final WindowStore windowStore;
+    private final SyncedWindows windows;
     private final SiteReceiverRegistry sites;
     private final Connections connections;
     private final CatalogExchange catalogs;
@@ -21,13 +21,13 @@ final class FlowController {
     FlowController(
             HubCapacity capacity,
             BacklogPace pace,
-            WindowStore windowStore,
+            SyncedWindows windows,
             SiteReceiverRegistry sites,
             Connections connections,
             CatalogExchange catalogs) {
         this.capacity = capacity;
         this.pace = pace;
-        this.windowStore = windowStore;
+        this.windows = windows;
         this.sites = sites;
         this.connections = connections;
         this.catalogs = catalogs;
@@ -43,7 +43,7 @@ final class FlowController {
         long behind = sites.active().stream()
                 .filter(site -> site.traffic().isBehind(now))
                 .count();
-        List<FlowMessage.Full> full = windowStore.full().stream()
+        List<FlowMessage.Full> full = windows.full().stream()
                 .map(id -> new FlowMessage.Full(id.view(), id.window()))
                 .toList();
         long granted = pace.bytesPerSecond(now);

@@ -1,5 +1,6 @@
 package skycube.hub.links;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +78,7 @@ public final class FrameIntake {
         Optional<String> refusal = membership
                 .refusalOf(site)
                 .or(() -> receiver.refuse(
-                        frame, sites.fleet().schema(), windowStore.knownLog(site), windowStore.excessOf(site), now));
+                        frame, sites.fleet().schema(), sites.knownLog(site), windowStore.excessOf(site), now));
         frame.origin().ifPresent(origin -> tellLostSeal(receiver, origin, now));
         if (refusal.isPresent()) {
             return refusal;
@@ -89,7 +90,7 @@ public final class FrameIntake {
                 && receiver.mayRelay(frame, now)) {
             peer.offer(new Relayed(site, frame.datedFor(relay)), frame.frame().length, now);
         }
-        receiver.onFrame(frame, isRelayed, windowStore.knownLog(site).position(), arrivedAt, now);
+        receiver.onFrame(frame, isRelayed, sites.knownLog(site).position(), arrivedAt, now);
         withFrames.addIfItHasFrames(receiver);
         return Optional.empty();
     }
@@ -100,12 +101,14 @@ public final class FrameIntake {
      */
     private void tellLostSeal(SiteReceiver receiver, FrameMessage.Origin origin, Now now) {
         String site = receiver.site().name();
-        long lostSeal = windowStore.lostSealOf(site);
+        long lostSeal = sites.logs().lostSealOf(site);
         if (receiver.fork().isPresent()) {
             connections.sendTo(
                     site, new FrameMessage.LogLacksRecords(receiver.fork().get().from()), now);
             connections.sendTo(
-                    site, new FrameMessage.LogWentBack(Math.max(lostSeal, windowStore.newestSealOf(site))), now);
+                    site,
+                    new FrameMessage.LogWentBack(Math.max(lostSeal, sites.logs().newestSealOf(site))),
+                    now);
         } else if (lostSeal > 0 && receiver.site().losses().stream().anyMatch(origin::awaitsCheckOf)) {
             connections.sendTo(site, new FrameMessage.LogWentBack(lostSeal), now);
         }
@@ -128,11 +131,17 @@ public final class FrameIntake {
             store.sync(); // Otherwise the commit syncs it.
         }
         syncedAt = mustSync || !arrivals.isEmpty() ? now.elapsed() : syncedAt;
-        List<WindowStore.News> news = arrivals.isEmpty() ? List.of() : windowStore.commit(arrivals, copies);
+        List<WindowStore.News> news = arrivals.isEmpty() ? List.of() : commit(arrivals, copies);
         turn.stream()
                 .filter(receiver -> windowStore.excessOf(receiver.site().name()).isPresent())
                 .forEach(SiteReceiver::dropChain);
         return news;
+    }
+
+    private List<WindowStore.News> commit(List<WindowStore.Arrival> arrivals, ToIntFunction<WindowId> copies) {
+        var progress = new ArrayList<Store.Change>();
+        arrivals.forEach(one -> progress.addAll(sites.logs().onFrame(one.site(), one.log(), one.progress())));
+        return windowStore.apply(arrivals, progress, copies).sync();
     }
 
     private List<WindowStore.Arrival> take(SiteReceiver receiver, KnownViews views, Now now) {

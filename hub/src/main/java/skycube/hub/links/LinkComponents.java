@@ -33,13 +33,14 @@ public final class LinkComponents implements LinkState {
         connections = new Connections(parts);
         var admission = new SiteAdmission(parts, sites);
         catalogs = new CatalogExchange(parts, connections, sites, admission, workerPool);
-        membership = new Membership(parts, windowStore, sites, connections, catalogs, start);
+        membership = new Membership(parts, sites, connections, catalogs, start);
         voters = new VoterLinks(connections, sites);
         tails = new TailRoutes(connections, sites);
         witnesses = new LogWitnessCoordinator(
-                parts.store(), windowStore, sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
+                parts.store(), sites.logs(), sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
-        flowController = new FlowController(parts.capacity(), intake.pace(), windowStore, sites, connections, catalogs);
+        flowController =
+                new FlowController(parts.capacity(), intake.pace(), windowStore.synced(), sites, connections, catalogs);
         router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, admission);
         lastHeard = new LastHeardStore(parts.store());
     }

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.ledger.CountedLogPrefix;
-import skycube.hub.ledger.WindowStore;
+import skycube.hub.history.CountedLogPrefix;
+import skycube.hub.history.LogProgressStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.PeerMessage.LogHeard;
@@ -42,7 +42,7 @@ final class LogProgressExchange {
     private static final int LOGS_PER_MESSAGE = 100;
 
     private final Store store;
-    private final WindowStore windowStore;
+    private final LogProgressStore ownLogs;
     /** The maps are by site, and hold only sites of either hub's fleet. */
     private final Map<String, CountedLogPrefix> told = new HashMap<>();
 
@@ -50,9 +50,9 @@ final class LogProgressExchange {
     private final Set<String> changed = new TreeSet<>();
     private @Nullable Session toldOn;
 
-    LogProgressExchange(Store store, WindowStore windowStore) {
+    LogProgressExchange(Store store, LogProgressStore ownLogs) {
         this.store = store;
-        this.windowStore = windowStore;
+        this.ownLogs = ownLogs;
     }
 
     PeerLogProgress stored(String site) {
@@ -75,7 +75,7 @@ final class LogProgressExchange {
         var positions = new ArrayList<PositionHeard>();
         for (SiteReceiver receiver : isNewSession ? all : active) {
             String site = receiver.site().name();
-            CountedLogPrefix known = windowStore.knownLog(site);
+            CountedLogPrefix known = ownLogs.of(site);
             CountedLogPrefix last = told.put(site, known);
             if (last == null || !last.at(known.position()).equals(known)) {
                 logs.add(new LogHeard(site, known.history(), known.position(), known.lossEpoch()));
@@ -132,7 +132,7 @@ final class LogProgressExchange {
 
     private void apply(SiteReceiver receiver, List<Store.Change> changes) {
         String site = receiver.site().name();
-        CountedLogPrefix own = windowStore.knownLog(site);
+        CountedLogPrefix own = ownLogs.of(site);
         PeerLogProgress before = receiver.peerLog();
         PeerLogProgress next = before.updated(said.getOrDefault(site, CountedLogPrefix.NONE), own, receiver.site());
         receiver.onPeerLog(next, own);

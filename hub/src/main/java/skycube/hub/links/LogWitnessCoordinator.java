@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import skycube.cube.Now;
+import skycube.hub.history.LogProgressStore;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -61,7 +62,7 @@ public final class LogWitnessCoordinator {
     private record Open(String voter, long sentAt, Consumer<VoteReply> onReply) {}
 
     private final Store store;
-    private final WindowStore windowStore;
+    private final LogProgressStore logs;
     private final UncheckedStartInquiry inquiry;
     private final SiteReceiverRegistry receivers;
     private final VoterLinks voters;
@@ -77,7 +78,7 @@ public final class LogWitnessCoordinator {
     /** @param firstId should differ from one process to the next, since the other hub may relay a late reply */
     LogWitnessCoordinator(
             Store store,
-            WindowStore windowStore,
+            LogProgressStore logs,
             SiteReceiverRegistry receivers,
             Connections connections,
             VoterLinks voters,
@@ -85,7 +86,7 @@ public final class LogWitnessCoordinator {
         this.store = store;
         this.receivers = receivers;
         this.voters = voters;
-        this.windowStore = windowStore;
+        this.logs = logs;
         inquiry = new UncheckedStartInquiry(receivers, connections, this::announceStart);
         nextId = firstId;
     }
@@ -245,7 +246,7 @@ public final class LogWitnessCoordinator {
             String witness, SortedMap<String, SealDigestHistory> trails, Consumer<VoteReply> onReply, Now now) {
         var starts = new TreeMap<String, Long>();
         trails.keySet()
-                .forEach(site -> windowStore.knownLog(site).history().epochs().stream()
+                .forEach(site -> logs.of(site).history().epochs().stream()
                         .filter(LogHistory.Epoch::mayFollowLoss)
                         .map(LogHistory.Epoch::startMillis)
                         .filter(start ->

@@ -7,7 +7,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubDependencies;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
@@ -22,7 +21,6 @@ import skycube.wire.Session;
  * window may become final.
  */
 public final class Membership {
-    private final WindowStore windowStore;
     private final SiteReceiverRegistry sites;
     private final Connections connections;
     private final CatalogExchange catalogs;
@@ -36,18 +34,17 @@ public final class Membership {
 
     Membership(
             HubDependencies parts,
-            WindowStore windowStore,
             SiteReceiverRegistry sites,
             Connections connections,
             CatalogExchange catalogs,
             Now start) {
-        this.windowStore = windowStore;
+
         this.sites = sites;
         this.connections = connections;
         this.catalogs = catalogs;
         peer = connections.peer();
         check = new OwnRemovalProbe(parts.layout(), parts.dialer(), start);
-        logs = new LogProgressExchange(parts.store(), windowStore);
+        logs = new LogProgressExchange(parts.store(), sites.logs());
         diskLosses = new HubDiskLossTimes(parts.store(), peer, start);
         absenceDetector = new AbsenceDetector(parts.store(), start);
     }
@@ -86,7 +83,7 @@ public final class Membership {
         return peerLog.isUnresolved() || sites.fleet().hubs().size() == 1
                 ? peerLog.disputedFrom()
                 : peerLog.unconfirmedCopyIn(
-                        windowStore.knownLog(site), sites.get(site).checkedEpoch());
+                        sites.knownLog(site), sites.get(site).checkedEpoch());
     }
 
     /**
@@ -95,7 +92,7 @@ public final class Membership {
      */
     public boolean mayBeFinalFromLostRecords(String site, Span window) {
         return window.end() > finalsHeldAfter(site).orElse(Long.MAX_VALUE)
-                && windowStore.knownLog(site).history().epochs().stream()
+                && sites.knownLog(site).history().epochs().stream()
                         .anyMatch(epoch -> epoch.beganOnCopies() && window.end() <= epoch.startMillis());
     }
 

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.wire.FleetSite;
 import skycube.wire.LogHistory.Epoch;
 

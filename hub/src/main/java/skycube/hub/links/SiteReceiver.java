@@ -15,7 +15,7 @@ import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.asks.SiteOrderBatcher;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.ChainCheck.Refusal;
 import skycube.hub.links.FrameInbox.Decoded;

@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.history.CountedLogPrefix;
+import skycube.hub.history.LogProgressStore;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubDependencies;
 import skycube.wire.Fleet;
@@ -27,6 +29,7 @@ public final class SiteReceiverRegistry {
     private static final long STOPPED_MILLIS = 60_000;
 
     private final WindowStore windowStore;
+    private final LogProgressStore logs;
     private final ClusterTime time;
     private final FieldStartTimeStore keptFields;
     private final SortedMap<String, SiteReceiver> all = new TreeMap<>();
@@ -43,6 +46,7 @@ public final class SiteReceiverRegistry {
 
     SiteReceiverRegistry(HubDependencies parts, WindowStore windowStore, Now start) {
         this.windowStore = windowStore;
+        logs = new LogProgressStore(parts.store());
         time = new ClusterTime(parts.store(), active.values(), start);
         fleet = parts.draft();
         keptFields = new FieldStartTimeStore(parts.store());
@@ -154,10 +158,28 @@ public final class SiteReceiverRegistry {
         windowStore.dropCoverageMarks(site);
     }
 
+    /** Forgets all that the site has reported, if the fleet tells of a loss of its data that this hub has yet to act on. */
+    public void applyLosses(FleetSite site) {
+        logs.newLossOf(site).ifPresent(loss -> {
+            windowStore.dropSite(site.name());
+            logs.onLoss(site.name(), loss);
+            get(site.name()).dropChain();
+        });
+    }
+
+    /** The part of the site's log that the hub's totals come from. */
+    public CountedLogPrefix knownLog(String site) {
+        return logs.of(site);
+    }
+
+    LogProgressStore logs() {
+        return logs;
+    }
+
     /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
     public boolean hasReported(String site) {
         return get(site).recency().hasBeenHeard()
-                || !windowStore.knownLog(site).history().epochs().isEmpty();
+                || !logs.of(site).history().epochs().isEmpty();
     }
 
     public boolean isWrittenOff(String site, Now now) {

@@ -9,20 +9,26 @@ import java.util.stream.Stream;
 
 /**
  * Numbers the sites, so that a set of them is a few words to compare or combine. A site keeps its number for as long as the
- * process runs. Only the hub's thread uses this.
+ * process runs. Workers may look numbers up while the hub's thread waits for them.
  */
 public final class SiteNumbers {
     private final Map<String, Integer> numbers = new HashMap<>();
     private final List<String> names = new ArrayList<>();
+    private final HubThread thread;
+
+    public SiteNumbers(HubThread thread) {
+        this.thread = thread;
+    }
 
     public int of(String site) {
         return numbers.computeIfAbsent(site, _ -> {
+            thread.check();
             names.add(site);
             return names.size() - 1;
         });
     }
 
-    /** The site's number, or -1 if it has none yet. Workers may ask while the hub's thread waits for them. */
+    /** The site's number, or -1 if it has none yet.  */
     public int find(String site) {
         return numbers.getOrDefault(site, -1);
     }

@@ -24,6 +24,7 @@ public final class WorkerPool {
     public static final WorkerPool NONE = new WorkerPool(Runnable::run);
 
     private final Executor workers;
+    private final HubThread hubThread = new HubThread();
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
     private volatile BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
         throw failure;
@@ -33,6 +34,10 @@ public final class WorkerPool {
         this.workers = workers;
     }
 
+    public HubThread hubThread() {
+        return hubThread;
+    }
+
     /** Works through the items side by side. The caller joins in, so it never waits for a worker to become free. */
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
         if (this == NONE || items.isEmpty()) {
@@ -40,7 +45,8 @@ public final class WorkerPool {
             items.forEach(item -> results.add(work.apply(item)));
             return results;
         }
-        return new SharedJob<>(items, work, SlabPlacement.current().on(workers)).run();
+        return hubThread.asWorker(
+                new SharedJob<>(items, work, SlabPlacement.current().on(workers))::run);
     }
 
     public <T> void forEach(List<T> items, Consumer<T> work) {
@@ -54,7 +60,7 @@ public final class WorkerPool {
     public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
         SlabPlacement.current().on(workers).execute(() -> {
             try {
-                R result = work.get();
+                R result = hubThread.asWorker(work);
                 finished.add(now -> then.accept(result, now));
             } catch (RuntimeException | Error e) {
                 finished.add(_ -> {
@@ -77,7 +83,8 @@ public final class WorkerPool {
         workers.execute(() -> {
             try {
                 if (!isAbandoned.getAsBoolean()) {
-                    step.get()
+                    hubThread
+                            .asWorker(step)
                             .ifPresentOrElse(
                                     result -> finished.add(_ -> then.accept(result)),
                                     () -> inSteps(step, isAbandoned, then, onFailure));
@@ -135,8 +142,9 @@ public final class WorkerPool {
         onWindowFailure = listener;
     }
 
-    /** Hands over the results of the background work that has finished. Only the hub's thread calls this. */
+    /** Hands over the results of the background work that has finished. */
     public void collect(Now now) {
+        hubThread.check();
         for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
             next.accept(now);
         }

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.TailRoutes;
 import skycube.hub.model.HeapShare;

@@ -14,7 +14,7 @@ import java.util.function.Function;
 import skycube.cube.BinarySearch;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
+import skycube.hub.model.HubThread;
 
 final class DueQueueTest {
-    private final DueQueue<String> agenda = new DueQueue<>();
+    private final DueQueue<String> agenda = new DueQueue<>(new HubThread());
 
     @Test
     void anItemIsVisitedOnceAtTheEarliestOfItsTimes() {

@@ -16,8 +16,8 @@ import skycube.hub.MemoryStore;
 import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering.Haste;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
@@ -56,11 +56,11 @@ final class EvaluationBudgetTest {
     @Test
     void answersDoNotKeepTheNamesOfWindowsThatHaveLeftMemory() {
         pendingAnswers.forEach(this::show);
-        budget.trim(List.of(sharedPlan), windowStore, NOW);
+        budget.trim(List.of(sharedPlan), windowStore.synced(), NOW);
         assertThat(shown()).as("while their windows have the same names").isEqualTo(pendingAnswers.size());
 
         windowStore.tidy(_ -> true, _ -> List.of(), (_, _) -> false, 0, new Now(15_000, 0));
-        budget.trim(List.of(sharedPlan), windowStore, NOW);
+        budget.trim(List.of(sharedPlan), windowStore.synced(), NOW);
 
         assertThat(shown() * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
     }
@@ -74,7 +74,7 @@ final class EvaluationBudgetTest {
             pending.want(Map.of("fra", ask), Haste.NONE, NOW);
         }
 
-        budget.trim(List.of(sharedPlan), windowStore, NOW);
+        budget.trim(List.of(sharedPlan), windowStore.synced(), NOW);
 
         long asking = pendingAnswers.stream()
                 .filter(one -> !one.asks().bySite().isEmpty())
@@ -91,19 +91,18 @@ final class EvaluationBudgetTest {
                 .count();
     }
 
-    private WindowTotals report(PendingAnswer pending) {
+    private WindowSnapshot report(PendingAnswer pending) {
         windowStore.commit(
                 List.of(SealedWindows.of(sharedPlan, pending.window(), NAMES, "x".repeat(NAME_BYTES))), _ -> 1);
-        return windowStore.totalsOf(pending.windowId());
+        return windowStore.synced().snapshotOf(pending.windowId());
     }
 
     private void show(PendingAnswer pending) {
-        WindowTotals windowTotals = report(pending);
-        var contribution =
-                windowStore.contribution(new SiteLocation("fra", "europe"), pending.windowId(), windowTotals);
+        WindowSnapshot snapshot = report(pending);
+        var contribution = snapshot.contribution(new SiteLocation("fra", "europe"));
         var roll = new WindowSites(1, contribution.stream().toList());
         pending.schedule().onBegun();
-        AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, windowTotals, roll, false)
+        AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, snapshot, roll, false)
                 .conclude()
                 .shown();
         pending.onEvaluated(shown, roll, Blur.NONE, LinkConditions.UNKNOWN, 0, NOW);

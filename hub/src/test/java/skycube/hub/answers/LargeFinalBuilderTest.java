@@ -31,10 +31,10 @@ import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.SteppedWorkerPool;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
-import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
@@ -140,14 +140,14 @@ final class LargeFinalBuilderTest {
                 .toList();
         send("fra", OLD, head, tail, huge);
         send("gru", OLD, head, some, huge);
-        largeFinalBuilder.merge(asked, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"));
+        largeFinalBuilder.merge(asked, windowStore.synced().snapshotOf(asked.windowId()), roll("fra", "gru"));
         finish();
         Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
 
         send("fra", NEW, Stream.of(head, tail, huge).flatMap(List::stream).toList());
         send("gru", NEW, Stream.of(head, some, huge).flatMap(List::stream).toList());
         Rows whole = Evaluation.gather(
-                        asked, Schema.CDN, windowStore.totalsOf(asked.windowId()), roll("fra", "gru"), true)
+                        asked, Schema.CDN, windowStore.synced().snapshotOf(asked.windowId()), roll("fra", "gru"), true)
                 .conclude()
                 .result();
 
@@ -173,7 +173,7 @@ final class LargeFinalBuilderTest {
         send("fra", OLD, hits);
 
         Evaluation.Conclusion conclusion = Evaluation.gather(
-                        pending, Schema.CDN, windowStore.totalsOf(pending.windowId()), roll("fra"), true)
+                        pending, Schema.CDN, windowStore.synced().snapshotOf(pending.windowId()), roll("fra"), true)
                 .conclude();
         assertThat(conclusion.encoded()).isEmpty();
         assertThat(conclusion.awaitsStoring()).isTrue();
@@ -287,14 +287,14 @@ final class LargeFinalBuilderTest {
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
         PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));
-        largeFinalBuilder.merge(sorted, windowStore.totalsOf(sorted.windowId()), roll("fra"));
+        largeFinalBuilder.merge(sorted, windowStore.synced().snapshotOf(sorted.windowId()), roll("fra"));
         IntStream.range(0, steps).forEach(_ -> step());
         assertThat(finished).isEmpty();
         store.sync();
 
         start();
         PendingAnswer anew = pendingOf("domain ORDER BY sum(bytes) DESC");
-        largeFinalBuilder.merge(anew, windowStore.totalsOf(anew.windowId()), roll("fra"));
+        largeFinalBuilder.merge(anew, windowStore.synced().snapshotOf(anew.windowId()), roll("fra"));
         finish();
 
         assertThat(finalRowsOf(anew))
@@ -309,7 +309,7 @@ final class LargeFinalBuilderTest {
         PendingAnswer falling = pendingOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), hits(600));
         for (PendingAnswer each : List.of(rising, falling, pending)) {
-            largeFinalBuilder.merge(each, windowStore.totalsOf(each.windowId()), roll("fra"));
+            largeFinalBuilder.merge(each, windowStore.synced().snapshotOf(each.windowId()), roll("fra"));
         }
         assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
 
@@ -344,7 +344,12 @@ final class LargeFinalBuilderTest {
         largeFinalBuilder.abandonAfter(Long.MIN_VALUE);
         finals.put(
                 WINDOW,
-                Evaluation.gather(pending, Schema.CDN, windowStore.totalsOf(pending.windowId()), roll("fra"), true)
+                Evaluation.gather(
+                                pending,
+                                Schema.CDN,
+                                windowStore.synced().snapshotOf(pending.windowId()),
+                                roll("fra"),
+                                true)
                         .conclude()
                         .encoded());
         finish();
@@ -501,17 +506,16 @@ final class LargeFinalBuilderTest {
     }
 
     private WindowSites roll(String... sites) {
-        WindowTotals windowTotals = windowStore.totalsOf(pending.windowId());
+        WindowSnapshot snapshot = windowStore.synced().snapshotOf(pending.windowId());
         List<SiteContribution> contributions = Stream.of(sites)
-                .map(site -> windowStore
-                        .contribution(new SiteLocation(site, "europe"), pending.windowId(), windowTotals)
-                        .orElseThrow())
+                .map(site ->
+                        snapshot.contribution(new SiteLocation(site, "europe")).orElseThrow())
                 .toList();
         return new WindowSites(1, contributions);
     }
 
     private void consider(String... sites) {
-        largeFinalBuilder.merge(pending, windowStore.totalsOf(pending.windowId()), roll(sites));
+        largeFinalBuilder.merge(pending, windowStore.synced().snapshotOf(pending.windowId()), roll(sites));
     }
 
     private void assemble(String... sites) {

@@ -10,6 +10,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
+import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -56,7 +57,8 @@ final class LegacyFinalsMigrationTest {
     }
 
     private void startHub() {
-        var plans = new SharedPlans(Fleet.draft(LAYOUT, 1).founded(0), store, finals, new SiteNumbers());
+        var plans = new SharedPlans(
+                Fleet.draft(LAYOUT, 1).founded(0), store, finals, new SiteNumbers(new HubThread()), new HubThread());
         plans.update(List.of(), List.of(QUERY));
     }
 

@@ -21,6 +21,7 @@ import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubCapacity;
+import skycube.hub.model.HubThread;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
@@ -77,8 +78,7 @@ final class LegacyOpenWindowsMigrationTest {
         WindowStore windows = startHub(sql);
         WindowId id = idOf(Plan.compile(Schema.CDN, sql));
 
-        SiteContribution fra =
-                windows.contribution(FRA, id, windows.totalsOf(id)).orElseThrow();
+        SiteContribution fra = windows.synced().snapshotOf(id).contribution(FRA).orElseThrow();
 
         assertThat(fra.siteTotals().total(1)).isEqualTo(3);
     }
@@ -88,11 +88,11 @@ final class LegacyOpenWindowsMigrationTest {
         for (WindowStore windows : List.of(startHub(sql), startHub(sql))) {
             for (Plan plan : List.of(Plan.compile(Schema.CDN, sql), Plan.compileWithoutNulls(Schema.CDN, sql))) {
                 WindowId id = idOf(plan);
-                assertThat(windows.hasLostTotals(id))
+                assertThat(windows.synced().hasLostTotals(id))
                         .as("has no answer until it is final")
                         .isFalse();
                 SiteContribution fra =
-                        windows.contribution(FRA, id, windows.totalsOf(id)).orElseThrow();
+                        windows.synced().snapshotOf(id).contribution(FRA).orElseThrow();
                 assertThat(fra.records()).isEqualTo(3);
                 assertThat(fra.through()).isEqualTo(POSITION);
             }
@@ -128,7 +128,8 @@ final class LegacyOpenWindowsMigrationTest {
     private WindowStore startHub(String sql) {
         WindowStore windows = openWindows();
         Fleet fleet = Fleet.draft(LAYOUT, 1).founded(0);
-        var plans = new SharedPlans(fleet, store, new FinalAnswerStore(store), windows.siteNumbers());
+        var plans = new SharedPlans(
+                fleet, store, new FinalAnswerStore(store), windows.synced().siteNumbers(), new HubThread());
         plans.onNewFingerprint(new LegacyOpenWindowsMigration(windows, fleet, NOW)::carryOver);
         plans.update(
                 List.of(), List.of(new QueryDefinition(QUERY_ID, "sized", sql, MINUTES, 5_000, false, "", 0, false)));

@@ -31,7 +31,7 @@ final class SiteTotalsCopierTest {
             new SharedPlan(PLAN, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
     private final WindowStore ours = newWindowStore();
     private final WindowStore theirs = newWindowStore();
-    private final SiteTotalsSender sender = new SiteTotalsSender(theirs, HEAP_BYTES);
+    private final SiteTotalsSender sender = new SiteTotalsSender(theirs.synced(), HEAP_BYTES);
 
     @Test
     void aCopyOfSomeMegabytesIsSent() {
@@ -66,7 +66,8 @@ final class SiteTotalsCopierTest {
 
         var id = new WindowId(sharedPlan.view(WINDOW), WINDOW);
         assertThat(ours.learnFrom(id, "fra", copy)).as("the copy is made").isPresent();
-        assertThat(ours.totalsOf(id).siteTotals("fra").groups().size()).isEqualTo(2 * longPaths);
+        assertThat(ours.synced().snapshotOf(id).siteTotals("fra").groups().size())
+                .isEqualTo(2 * longPaths);
     }
 
     private void want(Span window, int longPaths) {

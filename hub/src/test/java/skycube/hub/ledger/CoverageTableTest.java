@@ -81,7 +81,8 @@ final class CoverageTableTest {
     }
 
     private static long through(WindowStore store, String site, long view) {
-        return store.reader(new WindowId(view, SERIES.window(0)), null)
+        return store.synced()
+                .snapshotOf(new WindowId(view, SERIES.window(0)))
                 .contribution(new SiteLocation(site, "r"))
                 .map(SiteContribution::through)
                 .orElse(-1L);

@@ -82,7 +82,8 @@ final class LargeFrameTest {
         commit(windowStore, 1, names(450_000, 20), true);
 
         assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
-        SiteTotals siteTotals = windowStoreOn(disk).totalsOf(windowId(0)).siteTotals("fra");
+        SiteTotals siteTotals =
+                windowStoreOn(disk).synced().snapshotOf(windowId(0)).siteTotals("fra");
         assertThat(siteTotals.groups().size()).isEqualTo(450_000);
         assertThat(siteTotals.total(0)).isEqualTo(450_000);
         assertThat(siteTotals.sources()).hasSize(1);
@@ -120,15 +121,19 @@ final class LargeFrameTest {
 
     private static long heapBytesOfWindows(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .filter(n -> windowStore.isInMemory(windowId(n)))
-                .mapToLong(n -> windowStore.totalsOf(windowId(n)).memoryBytes())
+                .filter(n -> windowStore.synced().isInMemory(windowId(n)))
+                .mapToLong(n ->
+                        windowStore.synced().snapshotOf(windowId(n)).totals().memoryBytes())
                 .sum();
     }
 
     private static List<Long> records(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .mapToObj(
-                        n -> windowStore.totalsOf(windowId(n)).siteTotals("fra").total(0))
+                .mapToObj(n -> windowStore
+                        .synced()
+                        .snapshotOf(windowId(n))
+                        .siteTotals("fra")
+                        .total(0))
                 .toList();
     }
 

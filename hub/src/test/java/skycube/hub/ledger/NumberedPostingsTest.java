@@ -127,7 +127,7 @@ final class NumberedPostingsTest {
     }
 
     private static void assertAddsUp(WindowStore store, List<Site> sites) {
-        WindowTotals window = store.totalsOf(ID);
+        WindowTotals window = store.synced().snapshotOf(ID).totals();
         long[][] columns = new long[2][window.keys().size()];
         Arrays.fill(columns[1], Fold.MAX.identity());
         MergedTotals.addUp(

@@ -16,19 +16,15 @@ import skycube.cube.GroupKeyBuilder;
 import skycube.cube.Now;
 import skycube.cube.PartialTotals;
 import skycube.cube.RangeSplit;
-import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
-import skycube.wire.ClusterLayout;
-import skycube.wire.FleetSite;
 import skycube.wire.Frame;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
-import skycube.wire.LogHistory;
 import skycube.wire.Report;
 
 /** One site sends without end, whatever it is told. */
@@ -90,9 +86,7 @@ class SiteQuotaTest {
         assertThat(windowsInMemory(new WindowStore(store, WorkerPool.NONE, CAPACITY, START)))
                 .isLessThan(20_000);
 
-        var loss = new FleetSite.DataLoss(0, 0, LogHistory.EMPTY.with(new LogHistory.Epoch(7, 0, 0, 0, true)));
-        windowStore.applyLosses(FleetSite.of(new ClusterLayout.Site(new SiteLocation("thief", "r"), "east"))
-                .with(loss));
+        windowStore.dropSite("thief");
         assertThat(windowStore.excessOf("thief")).isEmpty();
     }
 
@@ -137,7 +131,7 @@ class SiteQuotaTest {
 
     private static long windowsInMemory(WindowStore windowStore) {
         return IntStream.range(0, 100_000)
-                .filter(n -> windowStore.isInMemory(new WindowId(0, window(n))))
+                .filter(n -> windowStore.synced().isInMemory(new WindowId(0, window(n))))
                 .count();
     }
 

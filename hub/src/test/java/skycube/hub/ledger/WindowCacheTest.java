@@ -30,11 +30,11 @@ final class WindowCacheTest {
         WindowId sealed = report(2, 1);
 
         tidyAt(20_000);
-        assertThat(store.isInMemory(open)).isTrue();
-        assertThat(store.isInMemory(sealed)).isFalse();
+        assertThat(store.synced().isInMemory(open)).isTrue();
+        assertThat(store.synced().isInMemory(sealed)).isFalse();
 
         tidyAt(60_000);
-        assertThat(store.isInMemory(open))
+        assertThat(store.synced().isInMemory(open))
                 .as("once its sites have fallen silent")
                 .isFalse();
     }

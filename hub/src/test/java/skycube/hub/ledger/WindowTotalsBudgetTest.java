@@ -36,7 +36,7 @@ final class WindowTotalsBudgetTest {
     void aWindowThatFitsIsNotFull() {
         report(FLOODED, 1, 10_000, 20);
 
-        assertThat(windowStore.full()).isEmpty();
+        assertThat(windowStore.synced().full()).isEmpty();
     }
 
     @Test
@@ -44,14 +44,14 @@ final class WindowTotalsBudgetTest {
         report(FLOODED, 30, 10_000, 20);
         report(CALM, 1, 4_000, 20);
 
-        assertThat(windowStore.full()).hasSize(30).allMatch(windowId -> windowId.view() == FLOODED);
+        assertThat(windowStore.synced().full()).hasSize(30).allMatch(windowId -> windowId.view() == FLOODED);
     }
 
     @Test
     void fewGroupsWithLongKeysFillAWindow() {
         report(FLOODED, 1, 1_200, 16_000);
 
-        assertThat(windowStore.full()).hasSize(1);
+        assertThat(windowStore.synced().full()).hasSize(1);
     }
 
     @Test
@@ -60,7 +60,7 @@ final class WindowTotalsBudgetTest {
 
         report(FLOODED, 1, 10_000, 20);
 
-        assertThat(windowStore.full()).hasSize(1);
+        assertThat(windowStore.synced().full()).hasSize(1);
     }
 
     /** The same groups for each of so many open windows. */

@@ -8,7 +8,7 @@ import java.util.NoSuchElementException;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
-import skycube.hub.ledger.CountedLogPrefix;
+import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.LogHistory;
 import skycube.wire.TailMessage.TailPiece;

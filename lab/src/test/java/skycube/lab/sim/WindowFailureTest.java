@@ -20,7 +20,6 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
-import skycube.hub.ledger.WindowTotals;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.AnswerReply;
@@ -252,8 +251,8 @@ class WindowFailureTest {
             @Override
             public KeyedTotals get(int index) {
                 if (StackWalker.getInstance()
-                        .walk(frames ->
-                                frames.anyMatch(frame -> frame.getClassName().equals(WindowTotals.class.getName())))) {
+                        .walk(frames -> frames.anyMatch(
+                                frame -> frame.getClassName().equals("skycube.hub.ledger.WindowTotals")))) {
                     throw new UncheckedIOException("cannot spill", new IOException("no inode is free"));
                 }
                 return totals.histograms().get(index);

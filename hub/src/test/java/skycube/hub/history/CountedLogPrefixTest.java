@@ -1,4 +1,4 @@
-package skycube.hub.ledger;
+package skycube.hub.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

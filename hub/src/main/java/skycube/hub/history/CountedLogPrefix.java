@@ -1,4 +1,4 @@
-package skycube.hub.ledger;
+package skycube.hub.history;
 
 import java.util.List;
 import java.util.Optional;
