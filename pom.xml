@@ -33,10 +33,6 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- bin/skycube builds elsewhere, so that it never disturbs a build or a test that is under way. -->
     <output>target</output>
-    <!-- How much runs side by side: test JVMs, simulations in each, sites under test. bin/test fits them to the cores. -->
-    <test.forks>1</test.forks>
-    <test.threads>4</test.threads>
-    <test.sites>6</test.sites>
   </properties>
 
   <dependencyManagement>
@@ -155,11 +151,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
-          <!-- The compiler of JDK 25.0.3 can crash when it inlines Tampering's proxies (journal/bugs/0.3.0/compiler-crash.md). -->
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-            -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,skycube.lab.sim.Tampering::*
-            -Djava.util.concurrent.ForkJoinPool.common.parallelism=${test.threads}</argLine>
-          <forkCount>${test.forks}</forkCount>
+          <argLine>@../testing/jvm-options</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -112,6 +112,7 @@
 - [Sliding windows from panes](decisions/sliding-panes.md)
 - [Sorting and searching an answer at the node](decisions/sorting-at-the-node.md)
 - [Sums beyond 2^63, and the last bit of avg](decisions/large-sums.md)
+- [The shares of a hub's heap, in one place](decisions/heap-shares.md)
 - [Three ways in which an answer was silently not the one asked for](decisions/silent-differences.md)
 - [Tokens with a condition on records](decisions/token-conditions.md)
 - [Upgrading node by node](decisions/upgrades.md)

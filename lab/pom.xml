@@ -80,6 +80,7 @@
     <dependency>
       <groupId>skycube</groupId>
       <artifactId>skycube-testing</artifactId>
+      <scope>compile</scope>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

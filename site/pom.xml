@@ -69,24 +69,4 @@
       <artifactId>skycube-testing</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Only classes that ask for it run in parallel: the fault tests, which mostly wait. They share one JVM. -->
-          <forkCount>1</forkCount>
-          <properties>
-            <configurationParameters>
-              junit.jupiter.execution.parallel.enabled=true
-              junit.jupiter.execution.parallel.config.strategy=fixed
-              junit.jupiter.execution.parallel.config.fixed.parallelism=${test.sites}
-              junit.jupiter.execution.parallel.config.fixed.max-pool-size=${test.sites}
-            </configurationParameters>
-          </properties>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

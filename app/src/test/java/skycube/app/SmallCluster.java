@@ -2,11 +2,8 @@ package skycube.app;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import skycube.app.security.Authority;
 import skycube.app.security.ClusterId;
 import skycube.app.security.Credential;
@@ -14,6 +11,7 @@ import skycube.app.security.Identity;
 import skycube.app.security.Provisioning;
 import skycube.app.security.SecretsFolder;
 import skycube.app.topology.Topology;
+import skycube.testing.Ports;
 
 /**
  * A topology of two hubs and two sites on free ports, with its secrets, whose nodes a test may open as it needs them.
@@ -33,13 +31,8 @@ public record SmallCluster(Path folder, Topology topology) {
                     region: americas
                     nodes: [{name: gru-1, http: PORT, log: PORT}, {name: gru-2, http: PORT, log: PORT}, {name: gru-3, http: PORT, log: PORT}]
                 """.formatted(https);
-        var held = new ArrayList<ServerSocket>();
         while (text.contains("PORT")) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            text = text.replaceFirst("PORT", "'127.0.0.1:" + held.getLast().getLocalPort() + "'");
-        }
-        for (ServerSocket socket : held) {
-            socket.close();
+            text = text.replaceFirst("PORT", "'127.0.0.1:" + Ports.take() + "'");
         }
         var topology =
                 Topology.load(Files.writeString(Files.createDirectories(folder).resolve("topology.yaml"), text));

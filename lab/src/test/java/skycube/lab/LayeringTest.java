@@ -73,7 +73,7 @@ class LayeringTest {
                 .whereLayer("lab")
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("testing")
-                .mayNotBeAccessedByAnyLayer()
+                .mayOnlyBeAccessedByLayers("lab")
                 .check(ALL);
     }
 

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import skycube.testing.UsesProcesses;
 
 /** Runs the small cases of the Spin models in {@code lab/model}. */
+@UsesProcesses
 class ModelTest {
     @Test
     void theVotesRulesHoldAndEachBrokenVariantFails() throws IOException, InterruptedException {

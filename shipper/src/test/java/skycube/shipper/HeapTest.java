@@ -14,8 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.LineBoundaries;
 import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
+import skycube.testing.UsesProcesses;
 
 /** A shipper in a process of its own works off more logs than its heap could hold a batch of each. */
+@UsesProcesses
 class HeapTest extends ShippingFixture {
     private static final int LOGS = 60;
     private static final int LINES = 210;

@@ -1,2 +1,2 @@
-/** What the tests of several modules share. No node runs any of it. */
+/** What the tests of several modules and the lab share. No node runs any of it. */
 package skycube.testing;

@@ -3,8 +3,6 @@ package skycube.app.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,6 +16,7 @@ import skycube.app.SystemClock;
 import skycube.app.link.LinkLoop;
 import skycube.app.topology.Topology;
 import skycube.hub.Hub;
+import skycube.testing.Ports;
 
 class PostgresPortTest {
     @Test
@@ -59,10 +58,8 @@ class PostgresPortTest {
     }
 
     private static SmallCluster withPostgres(SmallCluster cluster) throws Exception {
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            String text = Files.readString(cluster.file())
-                    .replace("name: east,", "name: east, postgres: '127.0.0.1:" + free.getLocalPort() + "',");
-            return new SmallCluster(cluster.folder(), Topology.load(Files.writeString(cluster.file(), text)));
-        }
+        String text = Files.readString(cluster.file())
+                .replace("name: east,", "name: east, postgres: '127.0.0.1:" + Ports.take() + "',");
+        return new SmallCluster(cluster.folder(), Topology.load(Files.writeString(cluster.file(), text)));
     }
 }

@@ -1,11 +1,14 @@
 package skycube.app.hub;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.nio.file.Path;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.NodeSetup;
@@ -48,7 +51,8 @@ class StalledHubTest {
 
                 var waiting = new FutureTask<>(() -> web.get("/v1/queries"));
                 Thread.startVirtualThread(waiting);
-                Thread.sleep(500);
+                assertThatExceptionOfType(TimeoutException.class)
+                        .isThrownBy(() -> waiting.get(500, TimeUnit.MILLISECONDS));
                 loop.start(hub);
                 assertThat(waiting.get().body()).contains("catching up");
                 stopForGood(loop);

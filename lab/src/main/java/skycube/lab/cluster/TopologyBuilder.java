@@ -16,6 +16,7 @@ import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.cube.SiteLocation;
 import skycube.lab.client.NodeHttpClient;
+import skycube.testing.Ports;
 
 /** Builds a topology with plain HTTP, and with a {@code via} on each member's own host for its shaper. */
 public final class TopologyBuilder {

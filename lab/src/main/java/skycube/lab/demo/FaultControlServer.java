@@ -18,7 +18,7 @@ import skycube.lab.client.Clients;
 import skycube.lab.client.Fault;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.FaultTarget;
-import skycube.lab.cluster.Ports;
+import skycube.testing.Ports;
 
 /**
  * Lets the console squeeze, flood and cut the demo's sites, on a loopback port and under the operator's token. {@code

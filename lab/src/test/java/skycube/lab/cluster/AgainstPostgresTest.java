@@ -37,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.Ports;
+import skycube.testing.UsesProcesses;
 
 /**
  * pgJDBC and node-postgres run prepared statements over the same rows at a real PostgreSQL and at a hub's port. Wherever PostgreSQL
@@ -47,6 +49,7 @@ import skycube.lab.client.Wait;
         named = "test.long",
         matches = "true",
         disabledReason = "it takes minutes, and needs Debian's postgresql")
+@UsesProcesses
 class AgainstPostgresTest {
     private static final Path RESOURCES =
             Path.of("src/test/resources/skycube/lab/cluster").toAbsolutePath();

@@ -17,8 +17,10 @@ import skycube.lab.client.Wait;
 import skycube.lab.history.GeneratedHistory;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
+import skycube.testing.UsesProcesses;
 
 /** Real nodes start on the folders that {@code bench --age} writes. */
+@UsesProcesses
 class AgedClusterTest {
     private static final String SQL = "SELECT count(*) AS n FROM requests";
     private static final long MINUTE = 60_000;

@@ -35,11 +35,13 @@ import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Query;
 import skycube.lab.traffic.QueryMixGenerator;
+import skycube.testing.UsesProcesses;
 
 /**
  * Real processes under load, judged by the audit. How fast answers came is not judged, since the machine may be busy.
  */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class ClusterTest {
     private static final int WINDOW_SECONDS = 10;
     private static final long WINDOW_MILLIS = 1000 * WINDOW_SECONDS;

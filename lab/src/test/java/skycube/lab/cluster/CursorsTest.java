@@ -23,9 +23,11 @@ import skycube.lab.client.Wait;
 import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
+import skycube.testing.UsesProcesses;
 
 /** Real processes under load are killed between two pages. The oracle is the page that the same cursor gave before. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class CursorsTest {
     private static final String SQL = "SELECT domain, %s AS n FROM requests GROUP BY domain ORDER BY n DESC";
     private static final String COUNTS = SQL.formatted("count(*)");

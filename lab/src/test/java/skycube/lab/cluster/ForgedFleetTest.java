@@ -23,6 +23,7 @@ import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -32,6 +33,7 @@ import skycube.wire.Session;
 import skycube.wire.SignedEntry;
 
 /** A site's log gets a fleet with another schema that no hub has signed, as the key of one of its nodes can put there. */
+@UsesProcesses
 class ForgedFleetTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

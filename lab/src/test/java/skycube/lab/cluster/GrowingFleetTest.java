@@ -26,9 +26,11 @@ import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.shaper.Link;
+import skycube.testing.UsesProcesses;
 
 /** Real processes follow docs/schema.md, and add and retire a site while the hubs run. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class GrowingFleetTest {
     private static final String GROWN = """
             {"measures": ["bytes", "latency_us", "origin_us"], "dimensions": [

@@ -18,9 +18,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** On real processes, a site is down for longer than records are kept. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class MissingSiteTest {
     private static final String SQL = "SELECT domain, sum(bytes) AS total,"
             + " percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us) AS median"

@@ -21,8 +21,10 @@ import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.NodeHttpClient.Reply;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** Reads around a lost leader, backups copied over running nodes, and a site that begins with a wrong schema. */
+@UsesProcesses
 class NodeSlipsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final List<String> SITE_NODES = List.of("s0-1", "s0-2", "s0-3");

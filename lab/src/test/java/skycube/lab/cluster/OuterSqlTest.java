@@ -32,9 +32,11 @@ import skycube.cube.SiteLocation;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.load.SiteLoadGenerator;
+import skycube.testing.UsesProcesses;
 
 /** Real processes under load answer SQL beyond the sites' dialect. The oracle is DuckDB over the records that the sites export. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class OuterSqlTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final long WINDOW = 5_000;

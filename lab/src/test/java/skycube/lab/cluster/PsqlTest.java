@@ -24,9 +24,12 @@ import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.intake.Program;
+import skycube.testing.Ports;
+import skycube.testing.UsesProcesses;
 
 /** The real psql asks real processes for charts and log lines, and then again while a site is down. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class PsqlTest {
     private static final String RECORD =
             "{\"ts\":%d,\"domain\":\"a.example\",\"path\":\"/%s/%d\",\"status\":%d,\"bytes\":%d,\"latency_us\":1}\n";

@@ -41,6 +41,7 @@ import skycube.lab.client.Wait;
 import skycube.lab.load.ReceiptFile;
 import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.traffic.Query;
+import skycube.testing.UsesProcesses;
 
 /**
  * An operator slips while renewing a certificate, restoring a hub, editing the schema and starting a new cluster. Unlike in
@@ -48,6 +49,7 @@ import skycube.lab.traffic.Query;
  * times. For a longer search, set {@code -Dskycube.faults.seeds}.
  */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class RandomMaintenanceSlipsTest {
     private static final long FOREVER = Long.MAX_VALUE / 2;
     private static final int SLIDE_SECONDS = 5;

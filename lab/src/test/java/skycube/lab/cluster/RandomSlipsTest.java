@@ -36,12 +36,14 @@ import skycube.lab.client.Wait;
 import skycube.lab.load.SiteLoadGenerator;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
+import skycube.testing.UsesProcesses;
 
 /**
  * An operator gives real nodes wrong folders and certificates under load, each time during another fault. A seed draws the
  * order, the nodes and the faults. For a longer search, set {@code -Dskycube.faults.seeds}.
  */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class RandomSlipsTest {
     private static final long FOREVER = Long.MAX_VALUE / 2;
     private static final int WINDOW_SECONDS = 10;

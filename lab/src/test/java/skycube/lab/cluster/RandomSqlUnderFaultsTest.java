@@ -25,12 +25,14 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.load.SiteLoadGenerator;
 import skycube.testing.RandomSelect;
+import skycube.testing.UsesProcesses;
 
 /**
  * Random standing queries over the whole of the SQL run on real processes, while a site loses its leader and a hub is killed. Each
  * answer is held against DuckDB over the records that it covers. {@code -Dseed=N} draws other queries.
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class RandomSqlUnderFaultsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final long WINDOW = 10_000;

@@ -30,12 +30,15 @@ import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.Ports;
+import skycube.testing.UsesProcesses;
 
 /**
  * A customer sends {@link RandomStatements} by every way in, to real nodes with the least heap that the manual allows. The properties
  * {@code statements.seed} and {@code statements.count} make a longer search of it.
  */
 @Timeout(value = 60, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class RandomStatementsTest {
     private static final long SEED = Long.getLong("statements.seed", 1);
     private static final int COUNT = Integer.getInteger("statements.count", 12);

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import skycube.testing.Ports;
 
 /** A server of Debian's package {@code postgresql}, in a folder of the test's. It takes the user {@code any} with any password. */
 final class RealPostgres implements AutoCloseable {

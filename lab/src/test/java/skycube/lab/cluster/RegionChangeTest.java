@@ -16,9 +16,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** Real processes follow "Changing a site's region" in docs/operations.md. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class RegionChangeTest {
     private static final String SQL =
             "SELECT region, count(*) AS n, count(*) FILTER (WHERE region = 'europe') AS in_europe"

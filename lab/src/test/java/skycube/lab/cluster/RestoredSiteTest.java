@@ -17,8 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** A whole site goes back to a backup as the runbook says: one folder is restored, and the others are emptied. */
+@UsesProcesses
 class RestoredSiteTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String RECORD =

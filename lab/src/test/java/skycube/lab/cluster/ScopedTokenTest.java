@@ -31,9 +31,11 @@ import skycube.app.security.TokenGrant.Role;
 import skycube.app.security.Tokens;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** A customer and a reader try each route of real processes. Two of the four records are the customer's. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class ScopedTokenTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final long WINDOW = 5_000;

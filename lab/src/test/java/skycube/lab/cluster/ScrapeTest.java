@@ -20,9 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.load.SiteLoadGenerator;
+import skycube.testing.UsesProcesses;
 
 /** A real hub is scraped for an answer that has more rows than a page. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class ScrapeTest {
     private static final int DOMAINS = 5_000;
     private static final String PATH = "/v1/queries/hits/metrics?window=open";

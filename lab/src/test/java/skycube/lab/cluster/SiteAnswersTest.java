@@ -17,8 +17,10 @@ import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.NodeHttpClient.Reply;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** A real site's own answers and receipts agree with what the hubs have decided about it. */
+@UsesProcesses
 class SiteAnswersTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String COUNT = "SELECT count(*) AS n FROM requests";

@@ -14,8 +14,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** A real leader gets SIGTERM. The producers have no names, so they cannot safely send a batch twice. */
+@UsesProcesses
 class StoppedLeaderTest {
     private static final String RECORD =
             "{\"ts\":%d,\"domain\":\"a.example\",\"path\":\"/\",\"status\":200,\"bytes\":1,\"latency_us\":1}\n";

@@ -14,8 +14,10 @@ import skycube.app.Main;
 import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.UsesProcesses;
 
 /** What an operator sees after a power cut that has killed one of a site's machines. */
+@UsesProcesses
 class WaitingSiteTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String[] ADVICE = {

@@ -19,8 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.NodeLaunchSettings;
+import skycube.testing.UsesProcesses;
 
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class DemoTest {
     private static final Pattern CONSOLE = Pattern.compile("(http://[^/]+)/#token=(.+)&demo=(.+)");
 

@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Ports;
+import skycube.testing.Ports;
 
 /** A real Kafka broker, which is its own controller, in a process of its own. */
 final class KafkaBroker implements AutoCloseable {

@@ -35,8 +35,10 @@ import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.NodeProcess;
 import skycube.lab.cluster.TopologyBuilder;
+import skycube.testing.UsesProcesses;
 
 /** Real {@code skycube consume} processes between a real broker and a real site. Each record has its number as its bytes. */
+@UsesProcesses
 class KafkaSourceTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

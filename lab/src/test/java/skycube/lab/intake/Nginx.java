@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Span;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Ports;
+import skycube.testing.Ports;
 
 /** A real nginx and its clients. Besides the access log, which is rotated, it writes a plain one as the truth. */
 final class Nginx implements AutoCloseable {

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Ports;
+import skycube.testing.Ports;
 
 /** A real Caddy behind a real HAProxy. Each logs in its usual layout, among its own messages. */
 final class ProxiedCaddy implements AutoCloseable {

@@ -34,8 +34,10 @@ import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.traffic.Query;
+import skycube.testing.UsesProcesses;
 
 /** Real programs send to a real cluster: nginx through the shipper, syslog-ng, and OpenTelemetry's Java SDK. */
+@UsesProcesses
 class RealSourcesTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String TOTALS = "count(*) AS requests, sum(bytes) AS bytes FROM requests";

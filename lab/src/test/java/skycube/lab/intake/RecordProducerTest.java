@@ -14,7 +14,9 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.TopologyBuilder;
 import skycube.shipper.refusal.ShipperStopException;
+import skycube.testing.UsesProcesses;
 
+@UsesProcesses
 class RecordProducerTest {
     @Test
     void goodRecordsAreSavedOnceThroughALeadersDeathAndARestartAndBadOnesAreNamed(@TempDir Path folder)

@@ -19,8 +19,10 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.TopologyBuilder;
+import skycube.testing.UsesProcesses;
 
 /** On real nodes, a producer takes a lease and is never heard of again. */
+@UsesProcesses
 class SilentProducerTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final long WAIT_MILLIS = 25_000;

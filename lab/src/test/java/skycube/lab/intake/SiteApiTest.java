@@ -45,8 +45,10 @@ import skycube.lab.cluster.NodeProcess;
 import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
+import skycube.testing.UsesProcesses;
 
 /** A site's HTTP port, on three real nodes that are cut off from both hubs throughout. */
+@UsesProcesses
 class SiteApiTest {
     private static final String NDJSON = "application/x-ndjson";
 

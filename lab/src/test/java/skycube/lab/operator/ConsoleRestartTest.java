@@ -9,8 +9,10 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.NodeProcess;
+import skycube.testing.UsesProcesses;
 
 @Timeout(400)
+@UsesProcesses
 class ConsoleRestartTest {
     @Test
     void overHttpsItSaysThatItsHubHangsAndGoesOnByItselfAfterTheRestart(

@@ -14,10 +14,12 @@ import org.junit.jupiter.api.TestClassOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.testing.UsesProcesses;
 
 /** All that an operator touches, used by real clients on one running cluster, which is too slow to start for each. */
 @Timeout(300)
 @TestClassOrder(ClassOrderer.OrderAnnotation.class)
+@UsesProcesses
 class OperatorTest {
     private static Stage stage;
 

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
-import skycube.lab.cluster.Ports;
 import skycube.lab.intake.Program;
+import skycube.testing.Ports;
 
 abstract class PrometheusChecks {
     private static final Path DEPLOY = Programs.CHECKOUT.resolve("deploy/prometheus");

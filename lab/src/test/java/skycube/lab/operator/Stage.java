@@ -21,9 +21,9 @@ import skycube.app.security.SecretsFolder;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
-import skycube.lab.cluster.Ports;
 import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.load.SiteLoadGenerator;
+import skycube.testing.Ports;
 
 /** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
 final class Stage implements AutoCloseable {

@@ -21,6 +21,7 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.cluster.TopologyBuilder;
+import skycube.testing.UsesProcesses;
 
 /**
  * Each sample holds the folders that a release's nodes and shipper left behind, and what that release replied from them. This
@@ -28,6 +29,7 @@ import skycube.lab.cluster.TopologyBuilder;
  */
 @Execution(CONCURRENT)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@UsesProcesses
 class StoredSamplesTest {
     private static Path faketime;
 

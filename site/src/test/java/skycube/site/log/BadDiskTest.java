@@ -15,9 +15,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.testing.UsesProcesses;
 
 /** Real processes come back with less than they had. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class BadDiskTest {
     private static final String OPEN_LOG = "log_inprogress_.*";
     private static final String RECORDS = ".*\\.records";

@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.FileOperations;
+import skycube.testing.UsesProcesses;
 
 /** Real processes are killed, and some of them start again on rebooted machines, or on copies of their folders there. */
+@UsesProcesses
 class CopiedFoldersTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -8,9 +8,11 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.testing.UsesProcesses;
 
 /** Real processes are killed, paused and cut off, while their disks stay as they were. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class CrashTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -8,9 +8,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.testing.UsesProcesses;
 
 /** What three real nodes must agree on before records expire. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class ExpiryTest {
     @TempDir
     Path folder;

@@ -12,10 +12,12 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.FileOperations;
+import skycube.testing.UsesProcesses;
 
 /**
  * Power cannot be cut in a test, so the flight recorder watches which files and folders a real node syncs, and when.
  */
+@UsesProcesses
 class FolderSyncTest {
     @TempDir
     Path folder;

@@ -13,9 +13,11 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.FileOperations;
+import skycube.testing.UsesProcesses;
 
 /** The disks of real processes fill up under load. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class FullDiskTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -28,9 +28,11 @@ import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.PeerSocket;
 import skycube.site.log.port.RpcClient;
+import skycube.testing.UsesProcesses;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class LimitsTest {
     private static final byte[] STATUS_REQUEST = new StatusRequest("n1", 0, AppliedLogEnd.NONE).encode();
 

@@ -10,9 +10,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.testing.UsesProcesses;
 
 /** Real processes are started with a wrong address, or on a folder that was restored carelessly. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class OperatorSlipsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -11,9 +11,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import skycube.testing.KnownBug;
+import skycube.testing.UsesProcesses;
 
 /** All three machines lose power, and one does not come back. Each remedy does what the waiting nodes say of it. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class PowerCutTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import skycube.testing.UsesProcesses;
 
 /**
  * Disks are slow, stall and fail under load, while connections break and leaders are deposed. No disk loses anything, so
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dskycube.faults.rounds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class RandomDiskFaultsTest {
     /** The file of the term, the Raft log, its folder, the records, and the checkpoint. */
     private static final List<String> SYNCED = List.of("raft-meta", "log_", "current", ".records", "checkpoint");

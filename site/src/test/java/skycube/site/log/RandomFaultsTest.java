@@ -14,12 +14,14 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import skycube.testing.UsesProcesses;
 
 /**
  * Two faults at a time, at most one of them to a disk, under load and with a log that is purged often. For a longer
  * search, set {@code -Dskycube.faults.seeds} and {@code -Dskycube.faults.rounds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class RandomFaultsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -15,12 +15,14 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import skycube.testing.UsesProcesses;
 
 /**
  * An operator starts one node on a wrong folder or with an edited file, under load, while the other two fail in turn. A
  * seed draws the order of the slips, the nodes and the faults. For a longer search, set {@code -Dskycube.faults.seeds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class RandomFoldersTest {
     private static final String EARLIER_LOG = "earlier-log";
 

@@ -7,8 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.FileOperations;
+import skycube.testing.UsesProcesses;
 
 /** Real nodes sort their record files while they fail. */
+@UsesProcesses
 class SortedSegmentsTest {
     private static final int VERSION_OFFSET = 7;
     private static final int SORTED = 2;

@@ -9,9 +9,11 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.testing.UsesProcesses;
 
 /** The disks of real processes hang, crawl or fail for a moment. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class StalledDiskTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import skycube.testing.Ports;
 
 /** Three real processes joined by proxies, their producers, and a plain record of every receipt to hold them to. */
 final class TestSite implements AutoCloseable {
@@ -24,7 +25,7 @@ final class TestSite implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(120);
 
     final List<NodeProcess> nodes = new ArrayList<>();
-    final int[] ports = {FreePorts.next(), FreePorts.next(), FreePorts.next()};
+    final int[] ports = {Ports.take(), Ports.take(), Ports.take()};
     private final Proxy[][] proxies = new Proxy[3][3];
     private final Map<Long, Long> positionsByBatch = new ConcurrentSkipListMap<>();
     private final AtomicLong batches = new AtomicLong();
@@ -175,7 +176,7 @@ final class TestSite implements AutoCloseable {
                 node.folder.resolveSibling("keys.p12"),
                 Files.createDirectories(folder).resolve("keys.p12"));
         int[] seen = ports.clone();
-        seen[node.number] = FreePorts.next();
+        seen[node.number] = Ports.take();
         return new NodeProcess(node.number, folder, seen, List.of());
     }
 

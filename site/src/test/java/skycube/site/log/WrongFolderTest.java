@@ -12,9 +12,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.testing.UsesProcesses;
 
 /** Real processes start on folders and hints that are out of date, of another fork, or of another log. */
 @Execution(ExecutionMode.CONCURRENT)
+@UsesProcesses
 class WrongFolderTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -25,7 +25,6 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import skycube.site.log.FreePorts;
 import skycube.site.log.LogConfig.Member;
 import skycube.site.log.TestKeys;
 import skycube.site.log.port.ConnectionPurpose;
@@ -34,6 +33,7 @@ import skycube.site.log.port.NodeMessage;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.PeerSocket;
+import skycube.testing.Ports;
 
 /** One real Raft server, whose two peers the test plays at its log port. They never answer its own calls. */
 final class LoneFollower implements RunningRatisServer.User, Closeable {
@@ -122,7 +122,7 @@ final class LoneFollower implements RunningRatisServer.User, Closeable {
         incarnations.claimAfter(0, 1);
         incarnations.join();
         var tls = new NodeTls(keys.keys(), keys.trust());
-        var self = new Member("self", "127.0.0.1", FreePorts.next());
+        var self = new Member("self", "127.0.0.1", Ports.take());
         port = new LogPort(tls, self.name());
         port.open(self.host(), self.port());
         var parts = new RunningRatisServer.Parts(

@@ -1,4 +1,4 @@
-package skycube.lab.cluster;
+package skycube.testing;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import skycube.app.CommandFailure;
 
 /**
  * Loopback ports that stay free while their node is down. They lie above the range that Linux gives to outgoing
@@ -34,7 +33,7 @@ public final class Ports {
             });
         }
         if (free.isEmpty()) {
-            throw new CommandFailure("no port is free from " + FIRST + " on");
+            throw new IllegalStateException("no port is free from " + FIRST + " on");
         }
         return free.remove();
     }
