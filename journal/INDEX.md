@@ -648,3 +648,18 @@
 - [The lease passed the last lines of an archive](bugs/0.3.0/archive-with-later-lines.md)
 - [The manual's syslog-ng destination dropped requests without bytes](bugs/0.3.0/syslog-ng-drops-dashes.md)
 - [The shipper's lease passed unread files](bugs/0.3.0/shipper-lease-passes-files.md)
+
+## bugs/0.4.0
+
+### Kafka
+
+- [Kafka records were misread after retention had deleted their header](bugs/0.4.0/kafka-batch-ends-at-header.md)
+
+### ingest and the site's log
+
+- [Some errors of OTLP were not in OTLP's form](bugs/0.4.0/otlp-errors-are-no-status.md)
+
+### the shipper and formats
+
+- [CDNs' inner requests were counted, and CloudFront's paths stayed escaped](bugs/0.4.0/cdn-inner-requests.md)
+- [Lines that are in no file cannot be saved, and now raise an alert](bugs/0.4.0/lines-in-no-file.md)
