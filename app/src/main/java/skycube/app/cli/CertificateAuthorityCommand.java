@@ -35,8 +35,6 @@ public final class CertificateAuthorityCommand implements Subcommand {
     @Mixin
     private Terminal terminal = new Terminal();
 
-    // Lets a replacement go on while nodes are away. It is off because they are locked out until they get their files.
-    // Give it when a stolen key cannot wait. Nothing was measured. See journal/decisions/certificates.md.
     @Option(
             names = "--without",
             paramLabel = "NAME",

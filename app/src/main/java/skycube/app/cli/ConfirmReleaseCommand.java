@@ -17,8 +17,6 @@ public final class ConfirmReleaseCommand implements Subcommand, Runnable {
     @Mixin
     private Terminal terminal = new Terminal();
 
-    // Lets nodes write what is new in their release. It is off because that ends the way back. Give it once the
-    // release has proved itself. Nothing was measured. See journal/decisions/upgrades.md.
     @Option(names = "--yes", description = "Confirm it.")
     private boolean confirmed;
 

@@ -22,8 +22,6 @@ public final class InitCommand implements Subcommand, Runnable {
     @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The cluster's topology.")
     private Path file = Path.of("");
 
-    // Gives running nodes later expiry dates. It is off so that adding a node leaves the others' files alone. Turn it
-    // on before the certificates expire. Nothing was measured. journal/decisions/identity.md has a slip at a renewal.
     @Option(
             names = "--renew",
             description = "Replace every node's certificates. Running nodes take them up by themselves.")
@@ -41,9 +39,6 @@ public final class InitCommand implements Subcommand, Runnable {
             description = "Make the secrets for the cluster with this id, so that its data folders stay its own.")
     private @Nullable String cluster;
 
-    // Makes nodes refuse the last cluster's folders, so that its data cannot mix with the new one's. It is off because
-    // new secrets must otherwise keep the data. Turn it on to start again from nothing. Nothing was measured. See
-    // journal/decisions/identity.md.
     @Option(
             names = "--new-cluster",
             description = "Make the secrets for a new cluster, which refuses the data folders of the last.")

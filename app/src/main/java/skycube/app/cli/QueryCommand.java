@@ -175,9 +175,6 @@ public final class QueryCommand implements Subcommand {
                             description = "Rows to show (default: 20).")
                     int limit,
             @Mixin RowOptions rows,
-            // Gives one answer for each window. It is off because it hides the present. Turn it on for a script that
-            // stores results. Nothing was measured. journal/bugs/0.1.0/watch-skips-finals.md says how no final is
-            // missed.
             @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
             // Cuts a heading over 300 sites to a fifth. It is off because it hides each site's position. Turn it on to
             // follow
@@ -206,13 +203,8 @@ public final class QueryCommand implements Subcommand {
                     "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live and alert.")
     int apply(
             @Parameters(paramLabel = "FOLDER") Path folder,
-            // Lets an edited file take effect. It is off because the old query's answers are lost. Turn it on once
-            // those are exported or not needed. Nothing was measured. It has no journal entry.
             @Option(names = "--replace", description = "Replace a query whose file has changed. Its answers are lost.")
                     boolean replace,
-            // Ends the cost of queries whose files are gone. It is off because a wrong folder would delete queries and
-            // their answers. Turn it on if the folder has all of this token's queries. Nothing was measured. It has no
-            // journal entry.
             @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune) {
         return new QueryFolderSync(cluster.hubs(), terminal).apply(folder, replace, prune);
     }

@@ -22,8 +22,6 @@ final class Terminal {
     private static final Pattern UNSAFE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
     private static final Pattern NUMERIC = Pattern.compile("-?[\\d∞].*|-|null");
 
-    // Gives output that programs can parse. It is off because people read tables more easily. Turn it on in scripts.
-    // Nothing was measured. journal/bugs/0.1.0/cli-changes-values.md says how tables show the same values.
     @Option(
             names = "--json",
             scope = CommandLine.ScopeType.INHERIT,

@@ -30,8 +30,6 @@ public final class WriteOffCommand implements Subcommand, Runnable {
             description = "Windows that end after this no longer wait for it: " + TimeArgument.FORMS + ".")
     private long from;
 
-    // Lets the windows that wait for a site become final without it. It is off because that cannot be undone. Give it
-    // only when the site is gone for good. Nothing was measured. See journal/decisions/fleet.md.
     @Option(names = "--yes", description = "Confirm it.")
     private boolean confirmed;
 

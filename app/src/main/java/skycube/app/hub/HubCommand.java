@@ -27,19 +27,12 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
 
-    // Ends the wait for finals that will never be copied. It is off because the finals that only that hub had are given
-    // up. Give it only when that hub's disk is gone for good. Nothing was measured. See
-    // journal/bugs/0.1.0/hubs-moved-in-turn.md.
     @Option(
             names = "--lost",
             paramLabel = "HUB",
             description = "Let the topology remove that hub although this one has not copied all its final answers.")
     private Optional<String> lostHub = Optional.empty();
 
-    // Regains queries whose only copy is at a site and has no signature that this hub can check. It is off because a
-    // stolen key could have forged them. Give it if no key of that site was stolen, until the status no longer names
-    // the
-    // site. Nothing was measured. See journal/bugs/0.1.0/stolen-site-key.md.
     @Option(
             names = "--trust-entries-of",
             paramLabel = "SITE",
@@ -47,10 +40,6 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
                     "Take that site's queries, deletions and fleet, although this hub cannot check who made them.")
     private List<String> trustedSites = new ArrayList<>();
 
-    // Rids a site of entries that may be forged, and so ends the hub's wait. It is off because one of them may be the
-    // only
-    // copy of a genuine query. Give it if a key of that site was stolen, until the status no longer names the site.
-    // Nothing was measured. See journal/bugs/0.1.0/stolen-site-key.md.
     @Option(
             names = "--drop-entries-of",
             paramLabel = "SITE",

@@ -69,10 +69,6 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private FormatOptions format = new FormatOptions();
 
-    // Makes the exit code say that all records are saved, and ends the leases. It is off because a topic goes on
-    // growing.
-    // Turn it on to read rejected records again, or to stop for good. Nothing was measured; see
-    // journal/decisions/kafka.md.
     @Option(names = "--once", description = "Stop when all that the topic has now is saved, and end the leases.")
     private boolean once;
 

@@ -60,8 +60,6 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--from-end", description = "On the very first start, skip the lines that are there already.")
     private boolean fromEnd;
 
-    // Makes the exit code say that all lines are saved. It is off because a server's log goes on growing. Turn it on to
-    // load finished files. Nothing was measured. It has no journal entry.
     @Option(names = "--once", description = "Stop when every line is saved, instead of waiting for more.")
     private boolean once;
 
@@ -74,8 +72,6 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             description = "For lines that may be saved already: refuse (the default), send or skip.")
     private UncertainLinesPolicy whenUnsure = UncertainLinesPolicy.REFUSE;
 
-    // "send" counts a new log's past, but in the present window, whose totals are then too high. Choose it for a
-    // one-time load. Nothing was measured; journal/decisions/shipper-keeps-every-line.md has the reasons.
     @Option(
             names = "--old-lines",
             paramLabel = "WHAT",

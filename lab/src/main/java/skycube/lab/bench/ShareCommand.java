@@ -36,8 +36,6 @@ public final class ShareCommand implements Subcommand.WithArgumentFiles, Callabl
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "For the nodes' data and logs.")
     private Path data = Path.of("");
 
-    // Records the answers of a run on many machines. It is off because only one machine may do that; turn it on there.
-    // Nothing was measured. journal/runs/sixty-sites.md has such runs.
     @Option(
             names = "--observe",
             description = "On one machine: register the queries, follow them and keep the final answers.")
