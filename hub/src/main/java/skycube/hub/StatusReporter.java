@@ -15,6 +15,7 @@ import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
+import skycube.wire.FleetSite;
 
 /** Gathers a hub's status from its parts, with work that grows with sites plus queries.  */
 record StatusReporter(
@@ -27,9 +28,9 @@ record StatusReporter(
         FleetManager fleetManager) {
     HubStatus report(Optional<String> waitingFor, Now now) {
         long time = links.sites().latestTime(now);
-        Function<SiteReceiver, SiteObligations> needs = answers.surveySites(now);
+        Function<FleetSite, SiteObligations> needs = answers.surveySites(now);
         List<SiteStatus> sites = links.sites().all().stream()
-                .map(receiver -> statusOf(receiver, needs.apply(receiver), waitingFor.isEmpty(), time, now))
+                .map(receiver -> statusOf(receiver, needs.apply(receiver.site()), waitingFor.isEmpty(), time, now))
                 .filter(site -> !site.isRetired()
                         || site.finalsInDoubt().isPresent()
                         || site.member().since() > time

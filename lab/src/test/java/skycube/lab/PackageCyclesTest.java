@@ -30,4 +30,15 @@ class PackageCyclesTest {
                 .haveNameMatching("skycube\\.hub\\.links\\.(LinkComponents|Connections|CatalogExchange|FrameIntake)")
                 .check(LayeringTest.ALL);
     }
+
+    @Test
+    void aHubsAnswersKnowASiteOnlyByItsImmutableStanding() {
+        noClasses()
+                .that()
+                .resideInAPackage("skycube.hub.answers..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("skycube\\.hub\\.links\\.(SiteReceiver|SiteRecency)")
+                .check(LayeringTest.ALL);
+    }
 }

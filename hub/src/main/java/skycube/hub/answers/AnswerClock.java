@@ -2,22 +2,23 @@ package skycube.hub.answers;
 
 import java.util.function.LongConsumer;
 import skycube.cube.Now;
-import skycube.hub.links.SiteReceiverRegistry;
+import skycube.hub.links.ClusterTime;
+import skycube.hub.links.SiteStandings;
 
 /** The cluster's time, as it was last read. It tells which windows have begun and ended. */
 final class AnswerClock {
     /** The time moves by less than this when it changes from one sound clock to another. */
     private static final long LEAP_MILLIS = 30_000;
 
-    private final SiteReceiverRegistry sites;
+    private final ClusterTime source;
     private final LongConsumer onCorrected;
     private long time;
     private long readAt;
     private boolean wasInDoubt = true;
 
     /** @param onCorrected is given the new time when the one before it turns out to have been wrong */
-    AnswerClock(SiteReceiverRegistry sites, LongConsumer onCorrected) {
-        this.sites = sites;
+    AnswerClock(ClusterTime source, LongConsumer onCorrected) {
+        this.source = source;
         this.onCorrected = onCorrected;
     }
 
@@ -28,7 +29,7 @@ final class AnswerClock {
     /** A time that goes back has been wrong. So has one that leaps ahead after no site was heard. */
     long read(Now now) {
         long expected = time + now.since(readAt);
-        time = sites.time().now(now);
+        time = source.now(now);
         readAt = now.elapsed();
         if (time < expected - LEAP_MILLIS || (wasInDoubt && time > expected + LEAP_MILLIS)) {
             onCorrected.accept(time);
@@ -41,11 +42,7 @@ final class AnswerClock {
         return wasInDoubt;
     }
 
-    void reviewDoubt(Now now) {
-        wasInDoubt = !hearsAnySite(now);
-    }
-
-    boolean hearsAnySite(Now now) {
-        return sites.active().stream().anyMatch(receiver -> receiver.isSpeaking(now));
+    void reviewDoubt(SiteStandings sites) {
+        wasInDoubt = !sites.isAnySpeaking();
     }
 }

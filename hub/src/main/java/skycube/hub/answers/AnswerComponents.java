@@ -5,13 +5,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import skycube.cube.Now;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.AnswerMessageListener;
 import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
 import skycube.hub.links.TailRoutes;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
@@ -41,16 +41,13 @@ public final class AnswerComponents implements AnswerMessageListener {
     private final WindowTotalsUpkeep upkeep;
     private final SiteObligationsFinder needs;
     private final AnswerReader reader;
-    private final CatchUpAnswerGate gate;
-    private final ChangedWindowPolicy changed;
+    private final HubKnowledgeTracker knowledge;
     private final ClaimSender claims;
     private final PeerCopyCoordinator copies;
-    private final WindowSitesFinder rollCall;
     private final AnswerClock clock;
     private final AnswerScheduler scheduler;
 
     private final CostlyViews costly = new CostlyViews();
-    private Fleet fleet;
 
     private long tidiedAt = Now.LONG_AGO;
 
@@ -62,47 +59,36 @@ public final class AnswerComponents implements AnswerMessageListener {
             ClaimSender claims) {
         this.claims = claims;
         this.links = links;
-        fleet = parts.draft();
+        SiteOrders orders = links.sites()::ordersTo;
         var budget = new EvaluationBudget(parts.capacity());
-        clock = new AnswerClock(links.sites(), this::onTimeCorrected);
+        clock = new AnswerClock(links.sites().time(), this::onTimeCorrected);
         finals = new FinalAnswerStore(parts.store());
         this.windowStore = windowStore;
         SyncedWindows ledger = windowStore.synced();
-        sharedPlans = new SharedPlans(fleet, parts.store(), finals, ledger.siteNumbers(), workerPool.hubThread());
-        changed = new ChangedWindowPolicy(
-                fleet, finals, claims.sent(), links.membership().diskLosses());
-
-        gate = new CatchUpAnswerGate(links);
-        publisher = new FinalPublisher(fleet, links, finals, claims, changed);
-        expiry = new WindowExpiry(sharedPlans, finals, links, changed, publisher::isSureOfFleet);
+        sharedPlans =
+                new SharedPlans(parts.draft(), parts.store(), finals, ledger.siteNumbers(), workerPool.hubThread());
+        knowledge = new HubKnowledgeTracker(parts.draft(), links, claims.sent());
+        var lossNotes = new CountedLossNotes(finals);
+        publisher = new FinalPublisher(links, finals, claims);
+        expiry = new WindowExpiry(sharedPlans, finals, links, knowledge::fleet);
         copies = new PeerCopyCoordinator(parts, windowStore, links, finals, publisher);
-        rollCall = new WindowSitesFinder(fleet, ledger, links);
+        var sitesFinder = new WindowSitesFinder(ledger, links.sites().keptFields());
         long heapBytes = parts.capacity().heapBytes();
         var tails = new TailFetcher(parts.store(), links.sites()::knownLog, links.tails(), heapBytes);
-        var builder =
-                new LargeFinalBuilder(tails, workerPool, finals, heapBytes, publisher::isBlocked, publisher::show);
-        largeFinals = new LargeFinals(ledger, sharedPlans, rollCall, publisher, changed, tails, builder);
-        evaluator = new Evaluator(rollCall, ledger, links, workerPool, largeFinals, publisher, changed, gate, budget);
+        var builder = new LargeFinalBuilder(tails, workerPool, finals, heapBytes, this::isFinalVetoed, publisher::show);
+        largeFinals = new LargeFinals(ledger, sharedPlans, sitesFinder, publisher, lossNotes, tails, builder);
+        evaluator = new Evaluator(sitesFinder, ledger, orders, workerPool, largeFinals, publisher, lossNotes, budget);
         upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
         needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
         reader = new AnswerReader(sharedPlans, finals, expiry, links, clock);
-        var refinement = new RefinementScheduler(links, ledger, copies.finals(), copies.totals(), gate, workerPool);
+        var refinement = new RefinementScheduler(orders, ledger, copies.finals(), copies.totals(), workerPool);
         scheduler = new AnswerScheduler(
-                sharedPlans,
-                ledger,
-                links,
-                clock,
-                expiry,
-                copies.recovery(),
-                gate,
-                publisher,
-                refinement,
-                budget,
-                evaluator);
+                sharedPlans, ledger, links, clock, expiry, copies.recovery(), knowledge, refinement, budget, evaluator);
     }
 
     /** Call it once, with the queries that the store has. */
     public void onStart(List<QueryDefinition> queries, Now now) {
+        Fleet fleet = knowledge.fleet().present();
         sharedPlans.onNewFingerprint(new LegacyOpenWindowsMigration(windowStore, fleet, now)::carryOver);
         sharedPlans.update(List.of(), queries);
         windowStore.addNullCounts(sharedPlans::shapeOf);
@@ -110,21 +96,21 @@ public final class AnswerComponents implements AnswerMessageListener {
     }
 
     public void onFleet(Fleet next) {
+        Fleet fleet = knowledge.fleet().present();
         if (!next.hubs().equals(fleet.hubs())) {
             askPeerAnew();
         }
         largeFinals.abandonAfter(next.firstDifferenceFrom(fleet));
-        fleet = next;
-        publisher.onFleet(next);
-        rollCall.onFleet(next);
+        knowledge.onFleet(next);
+        publisher.onFleetChanged();
         copies.onFleet(next);
-        changed.onFleet(next);
+
         sharedPlans.onFleet(next);
     }
 
     /** The hub has not run for a while. No open answer is shown until {@link #onCaughtUp}. */
     public void onResumed() {
-        gate.onResumed();
+        knowledge.onResumed();
         copies.finals().abandonAll();
         sharedPlans.queries().forEach(query -> query.answerCache().clear());
         sharedPlans.pendingAnswers().forEach(PendingAnswer::onHubResumed);
@@ -132,13 +118,13 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     /** The hub has heard those who are in reach, after a start or a pause. */
     public void onCaughtUp(Now now) {
-        gate.onCaughtUp(now);
+        knowledge.onCaughtUp(now);
         sharedPlans.wakeAll();
     }
 
     /** Whether open answers are still kept back for news of the time for which the hub was away. Any thread may ask. */
     public boolean isAwaitingNews() {
-        return gate.isAwaitingNews();
+        return knowledge.isAwaitingNews();
     }
 
     /**
@@ -146,15 +132,14 @@ public final class AnswerComponents implements AnswerMessageListener {
      * @param knowsRegions false while the other hub may be going by other regions
      */
     public void setFleetKnowledge(boolean isSure, boolean knowsRegions) {
-        publisher.setSureOfFleet(isSure);
+        knowledge.setCertainty(isSure, knowsRegions);
         if (isSure || links.hasPeersCatalog()) {
             sharedPlans.confirmInheritedFinals();
         }
-        gate.setKnowsRegions(knowsRegions);
     }
 
     public void onPeersState(FleetMessage.HubState state) {
-        if (changed.onPeersState(state)) {
+        if (knowledge.onPeersState(state)) {
             copies.finals().abandonAll();
             sharedPlans
                     .pendingAnswers()
@@ -187,8 +172,7 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     /** Sets the versions of the fleet that may yet replace the present one. */
     public void setAlternatives(List<Fleet> versions) {
-        expiry.setUndecided(versions);
-        if (rollCall.setAlternatives(versions)) {
+        if (knowledge.setAlternatives(versions)) {
             sharedPlans.all().stream()
                     .filter(sharedPlan -> sharedPlan.plan().usesRegion())
                     .forEach(sharedPlan -> sharedPlan.pendingAnswers().values().forEach(PendingAnswer::touch));
@@ -201,7 +185,7 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     /** Sets when this hub last learnt that it was removed from the fleet. */
     public void setRemovedAt(long time) {
-        gate.setRemovedAt(time);
+        knowledge.onRemoved(time);
     }
 
     /**
@@ -260,9 +244,9 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     public void poll(Now now) {
         long time = clock.read(now);
-        gate.onTurnBegun();
+        HubKnowledge hub = knowledge.beginTurn(time, now);
         copies.poll(news -> onNews(news, now), now);
-        evaluator.act(now);
+        evaluator.act(hub);
         largeFinals.poll(now);
         scheduler.poll(now);
         copies.recovery().poll(sharedPlans.queries(), time, now);
@@ -271,18 +255,24 @@ public final class AnswerComponents implements AnswerMessageListener {
                 >= Math.max(
                         TIDY_MILLIS, TIDY_MILLIS_PER_PLAN * sharedPlans.all().size())) {
             tidiedAt = now.elapsed();
-            tidy(time, now);
+            tidy(hub);
         }
     }
 
     private void onTimeCorrected(long time) {
-        gate.onTimeCorrected(time);
+        knowledge.onTimeCorrected(time);
         sharedPlans.wakeAll();
         copies.recovery().onTimeCorrected();
         sharedPlans.all().forEach(sharedPlan -> sharedPlan.onTimeCorrected(time));
     }
 
-    private void tidy(long time, Now now) {
+    private boolean isFinalVetoed(PendingAnswer pending) {
+        return ShowPolicy.vetoOnFinal(pending, knowledge.current()).isPresent();
+    }
+
+    private void tidy(HubKnowledge hub) {
+        long time = hub.time();
+        Now now = hub.now();
         sharedPlans.saveProgress();
         needs.refresh(time);
         publisher.tidy();
@@ -290,15 +280,17 @@ public final class AnswerComponents implements AnswerMessageListener {
         largeFinals.tidy(now);
         upkeep.discardUnneeded(time, now);
         Set<Long> shrunk = sharedPlans.takeShrunkViews();
-        for (SiteReceiver receiver : links.sites().active()) {
-            receiver.traffic().retainViews(view -> !sharedPlans.ofView(view).isEmpty());
-            if (!shrunk.isEmpty()) {
-                receiver.orders().retain((view, length) -> !shrunk.contains(view) || sharedPlans.uses(view, length));
-            }
+        links.sites().retainViews(view -> !sharedPlans.ofView(view).isEmpty());
+        if (!shrunk.isEmpty()) {
+            hub.sites()
+                    .active()
+                    .forEach(site -> links.sites()
+                            .ordersTo(site.name())
+                            .retain((view, length) -> !shrunk.contains(view) || sharedPlans.uses(view, length)));
         }
-        if (clock.hearsAnySite(now)) {
+        if (hub.sites().isAnySpeaking()) {
             if (expiry.knowsRetention()) {
-                expiry.tidy(fleet.finalsMillis(), time, now);
+                expiry.tidy(hub.fleet().present().finalsMillis(), hub);
             }
             links.deactivateSilent(retiredSites().and(site -> time >= site.since()), now);
         }
@@ -310,7 +302,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     }
 
     /** What the unfinished windows need of any site. Use it at once. */
-    public Function<SiteReceiver, SiteObligations> surveySites(Now now) {
+    public Function<FleetSite, SiteObligations> surveySites(Now now) {
         return needs.survey(clock.time(), now);
     }
 

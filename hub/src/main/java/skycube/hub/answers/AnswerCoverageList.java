@@ -24,11 +24,11 @@ final class AnswerCoverageList {
     /** The sites that have lost records of this window, and not only what they had delivered of it. */
     private final List<String> sitesWithLoss = new ArrayList<>();
 
-    AnswerCoverageList(PendingAnswer pending, WindowSites roll, boolean hasRollups) {
+    AnswerCoverageList(PendingAnswer pending, WindowSites windowSites, boolean hasRollups) {
         SharedPlan plan = pending.sharedPlan();
         selection = plan.selection();
-        sites = new ArrayList<>(roll.contributions().size());
-        for (SiteContribution site : roll.contributions()) {
+        sites = new ArrayList<>(windowSites.contributions().size());
+        for (SiteContribution site : windowSites.contributions()) {
             boolean hasLoss = plan.hasLoss(site.site(), pending.window());
             if (hasLoss) {
                 sitesWithLoss.add(site.site());
@@ -40,8 +40,8 @@ final class AnswerCoverageList {
                     site.late(),
                     degradationsOf(site, plan.hasPercentiles(), hasRollups),
                     hasLoss || plan.startsOver(site.site(), pending.window()),
-                    silentProducersOf(site, roll),
-                    roll.keptFrom(site.site())));
+                    silentProducersOf(site, windowSites),
+                    windowSites.keptFrom(site.site())));
         }
     }
 
@@ -60,10 +60,10 @@ final class AnswerCoverageList {
     }
 
     /** A complete window goes only by what its seal recorded, so that both hubs give it the same mark. */
-    private static int silentProducersOf(SiteContribution site, WindowSites roll) {
+    private static int silentProducersOf(SiteContribution site, WindowSites windowSites) {
         return site.isComplete()
                 ? site.silentProducers()
-                : Math.max(site.silentProducers(), roll.open().silentProducersOf(site.site()));
+                : Math.max(site.silentProducers(), windowSites.open().silentProducersOf(site.site()));
     }
 
     /** What a site withheld from an exact answer made no difference to it. Nor did its starting over, once it is complete. */

@@ -88,7 +88,7 @@ public final class AnswerReader {
 
     /** The newest answer for the definition's first window, while readers get an earlier one because its bounds are wide. */
     public Optional<Answer> heldAnswer(QueryDefinition definition, Now now) {
-        return firstPendingOf(definition).flatMap(pending -> pending.answer().held(now));
+        return firstPendingOf(definition).flatMap(pending -> pending.answer().delayed(now));
     }
 
     /** The sites that no longer have the records of the definition's first window. */

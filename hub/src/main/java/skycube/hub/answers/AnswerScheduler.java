@@ -30,14 +30,13 @@ final class AnswerScheduler {
     private final AnswerClock clock;
     private final WindowExpiry expiry;
     private final FinalsRecovery recovery;
-    private final CatchUpAnswerGate gate;
-    private final FinalPublisher publisher;
+    private final HubKnowledgeTracker knowledge;
     private final RefinementScheduler refinementScheduler;
     private final EvaluationBudget budget;
     private final Evaluator evaluator;
     private final SiteChangeDetector siteChanges;
     private final EvaluationPolicy policy;
-    private final DueQueue<SharedPlan> agenda;
+    private final DueQueue<SharedPlan> dueQueue;
 
     private long roundAt = Now.LONG_AGO;
 
@@ -53,8 +52,7 @@ final class AnswerScheduler {
             AnswerClock clock,
             WindowExpiry expiry,
             FinalsRecovery recovery,
-            CatchUpAnswerGate gate,
-            FinalPublisher publisher,
+            HubKnowledgeTracker knowledge,
             RefinementScheduler refinementScheduler,
             EvaluationBudget budget,
             Evaluator evaluator) {
@@ -64,14 +62,14 @@ final class AnswerScheduler {
         this.clock = clock;
         this.expiry = expiry;
         this.recovery = recovery;
-        this.gate = gate;
-        this.publisher = publisher;
+        this.knowledge = knowledge;
+
         this.refinementScheduler = refinementScheduler;
         this.budget = budget;
         this.evaluator = evaluator;
-        siteChanges = new SiteChangeDetector(links.sites(), ledger.siteNumbers());
-        policy = new EvaluationPolicy(ledger, links, clock, gate, siteChanges);
-        agenda = sharedPlans.agenda();
+        siteChanges = new SiteChangeDetector(ledger.siteNumbers());
+        policy = new EvaluationPolicy(ledger, siteChanges);
+        dueQueue = sharedPlans.dueQueue();
     }
 
     void poll(Now now) {
@@ -80,38 +78,39 @@ final class AnswerScheduler {
         }
         roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
-        publisher.readTime(now);
-        policy.onRoundBegun(now);
-        noticeGeneralChanges(now);
-        List<SharedPlan> plans = agenda
+        policy.onRoundBegun(links.sites().usualWaitMillis(now));
+        noticeGeneralChanges(knowledge.current());
+        List<SharedPlan> plans = dueQueue
                 .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
                 .stream()
                 .filter(plan -> !plan.queries().isEmpty())
                 .toList();
         long confirmedTime = links.sites().time().confirmed(now);
         plans.forEach(plan -> visitQueries(plan, confirmedTime, now));
-        clock.reviewDoubt(now);
-        expiry.giveUpLost(plans, recovery::onFinalsMissing);
-        gate.review(sharedPlans.pendingAnswers(), now);
-        plans.forEach(plan -> visit(plan, now));
+        clock.reviewDoubt(knowledge.current().sites());
+        expiry.giveUpLost(plans, knowledge.current(), recovery::onFinalsMissing);
+        HubKnowledge hub = knowledge.beginRound(sharedPlans.pendingAnswers());
+        plans.forEach(plan -> visit(plan, hub));
         if (budget.isTrimDue(now)) {
             budget.trim(sharedPlans.all(), ledger, now);
-            links.sites().active().forEach(receiver -> receiver.orders().forgetIfOver(budget.orderBytes()));
+            hub.sites()
+                    .active()
+                    .forEach(site -> links.sites().ordersTo(site.name()).forgetIfOver(budget.orderBytes()));
         }
-        evaluator.evaluate(now);
+        evaluator.evaluate(hub);
     }
 
     /** Wakes the plans for what concerns them all. These events are rare. */
-    private void noticeGeneralChanges(Now now) {
-        BitSet changed = siteChanges.take(now);
+    private void noticeGeneralChanges(HubKnowledge hub) {
+        BitSet changed = siteChanges.take(hub);
         if (!changed.isEmpty()) {
             sharedPlans.pendingAnswers().forEach(pending -> pending.onChangeOf(changed));
         }
         sharedPlans.onFinalsExpired(links.sites().time().expiredBy());
-        long offset = clock.time() - now.elapsed();
-        if (Math.abs(offset - clockOffset) > DRIFT_MILLIS || links.peer().isUp() != wasPeerUp) {
+        long offset = hub.time() - hub.now().elapsed();
+        if (Math.abs(offset - clockOffset) > DRIFT_MILLIS || hub.isOtherHubUp() != wasPeerUp) {
             clockOffset = offset;
-            wasPeerUp = links.peer().isUp();
+            wasPeerUp = hub.isOtherHubUp();
             sharedPlans.wakeAll();
         }
     }
@@ -130,56 +129,55 @@ final class AnswerScheduler {
             isUnfinished |= query.serveFollowers(now);
         }
         if (isUnfinished) {
-            agenda.poll(plan);
+            dueQueue.poll(plan);
         } else {
             wakeAtTime(plan, plan.nextStart(), now);
         }
     }
 
-    private void visit(SharedPlan plan, Now now) {
+    private void visit(SharedPlan plan, HubKnowledge hub) {
         sharedPlans.noteProgress(plan);
-        agenda.wakeAt(plan, now.elapsed() + IDLE_MILLIS);
-        List.copyOf(plan.pendingAnswers().values()).forEach(pending -> visit(pending, now));
-        if (refinementScheduler.chase(plan, clock.time(), now)) {
-            agenda.poll(plan);
+        dueQueue.wakeAt(plan, hub.now().elapsed() + IDLE_MILLIS);
+        List.copyOf(plan.pendingAnswers().values()).forEach(pending -> visit(pending, hub));
+        RefinementScheduler.NextVisit next = refinementScheduler.chase(plan, hub);
+        dueQueue.wakeAt(plan, next.copyDueAt());
+        if (next.isUnfinished()) {
+            dueQueue.poll(plan);
         }
     }
 
-    private void visit(PendingAnswer pending, Now now) {
+    private void visit(PendingAnswer pending, HubKnowledge hub) {
+        Now now = hub.now();
         SharedPlan plan = pending.sharedPlan();
-        if (pending.answer().isKeptBack() && gate.objectionTo(pending).isEmpty()) {
-            pending.onObjectionEnded(now);
-        }
-        pending.poll(now);
-        publisher.resumeIfDeferred(pending);
-        scheduleEvaluation(pending, now);
-        agenda.wakeAt(plan, pending.answer().changesAt(now));
+        pending.review(hub);
+        scheduleEvaluation(pending, hub);
+        dueQueue.wakeAt(plan, pending.answer().changesAt(now));
         if (pending.window().end() > clock.time()) {
             pending.onSeenRunning();
             wakeAtTime(plan, pending.window().end(), now);
         } else if (policy.sealsDueBy(pending) > clock.time()) {
             wakeAtTime(plan, policy.sealsDueBy(pending), now);
         }
-        if (pending.answer().isKeptBack()
-                || pending.isFinalDeferred()
+        if (pending.awaitsKnowledge()
                 || pending.merge().isPaused()
                 || pending.merge().isUnderWay()) {
-            agenda.poll(plan);
+            dueQueue.poll(plan);
         }
     }
 
-    private void scheduleEvaluation(PendingAnswer pending, Now now) {
-        Urgency urgency = pending.schedule().hasNews() ? policy.urgencyOf(pending, now) : Urgency.ANSWER;
+    private void scheduleEvaluation(PendingAnswer pending, HubKnowledge hub) {
+        Now now = hub.now();
+        Urgency urgency = pending.schedule().hasNews() ? policy.urgencyOf(pending, hub) : Urgency.ANSWER;
         pending.setDormant(urgency == Urgency.NONE);
-        long dueAt = policy.dueAt(pending, urgency, now);
+        long dueAt = policy.dueAt(pending, urgency, hub);
         if (dueAt <= now.elapsed()) {
             evaluator.enqueue(pending, clock.time() - policy.frameWaitMillis(), now);
         } else {
-            agenda.wakeAt(pending.sharedPlan(), dueAt);
+            dueQueue.wakeAt(pending.sharedPlan(), dueAt);
         }
     }
 
     private void wakeAtTime(SharedPlan plan, long time, Now now) {
-        agenda.wakeAt(plan, now.elapsed() + time - clock.time());
+        dueQueue.wakeAt(plan, now.elapsed() + time - clock.time());
     }
 }

@@ -31,6 +31,10 @@ final class DueQueue<T> {
         this.thread = thread;
     }
 
+    HubThread thread() {
+        return thread;
+    }
+
     /** The item is visited in the next round. */
     void wake(T item) {
         thread.check();

@@ -1,10 +1,8 @@
 package skycube.hub.answers;
 
-import skycube.cube.Now;
 import skycube.hub.answers.EvaluationSchedule.Urgency;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowSnapshot;
-import skycube.hub.links.LinkState;
 import skycube.hub.model.SiteNumbers;
 import skycube.wire.FreshnessBudget;
 
@@ -17,27 +15,19 @@ final class EvaluationPolicy {
     private static final long SEALS_MILLIS = 7_000;
 
     private final SyncedWindows ledger;
-    private final LinkState links;
-    private final AnswerClock clock;
-    private final CatchUpAnswerGate gate;
     private final SiteChangeDetector siteChanges;
     private long frameWaitMillis;
 
-    EvaluationPolicy(
-            SyncedWindows ledger,
-            LinkState links,
-            AnswerClock clock,
-            CatchUpAnswerGate gate,
-            SiteChangeDetector siteChanges) {
+    EvaluationPolicy(SyncedWindows ledger, SiteChangeDetector siteChanges) {
+
         this.ledger = ledger;
-        this.links = links;
-        this.clock = clock;
-        this.gate = gate;
+
         this.siteChanges = siteChanges;
     }
 
-    void onRoundBegun(Now now) {
-        frameWaitMillis = links.sites().usualWaitMillis(now);
+    /** @param usualWaitMillis how long the frames of most sites have lately waited at this hub */
+    void onRoundBegun(long usualWaitMillis) {
+        frameWaitMillis = usualWaitMillis;
     }
 
     long frameWaitMillis() {
@@ -45,18 +35,18 @@ final class EvaluationPolicy {
     }
 
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
-    Urgency urgencyOf(PendingAnswer pending, Now now) {
-        if (restsOnPeer(pending)) {
+    Urgency urgencyOf(PendingAnswer pending, HubKnowledge hub) {
+        if (restsOnPeer(pending, hub)) {
             return Urgency.NONE;
         }
-        if (pending.isWatched(now)) {
-            return pending.answer().isHeld() ? Urgency.REPLIES : Urgency.ANSWER;
+        if (pending.isWatched(hub.now())) {
+            return pending.answer().isDelayed() ? Urgency.REPLIES : Urgency.ANSWER;
         }
-        if (gate.awaitsReports(pending)) {
+        if (ShowPolicy.mayHaveMissedReports(pending, hub)) {
             return Urgency.ANSWER;
         }
-        if (pending.window().end() <= clock.time()) {
-            return areSealsComing(pending, now) ? Urgency.NONE : Urgency.ANSWER;
+        if (pending.window().end() <= hub.time()) {
+            return areSealsComing(pending, hub) ? Urgency.NONE : Urgency.ANSWER;
         }
         boolean steers = !pending.sharedPlan().plan().listsAll()
                 || ledger.snapshotOf(pending.windowId()).withholds();
@@ -64,15 +54,16 @@ final class EvaluationPolicy {
     }
 
     /** Until it is sealed, a window is revised no more often than frames wait. That leaves a hub which is behind the time to catch up. */
-    long dueAt(PendingAnswer pending, Urgency urgency, Now now) {
+    long dueAt(PendingAnswer pending, Urgency urgency, HubKnowledge hub) {
         long dueAt = pending.schedule().dueAt(urgency);
-        long longest =
-                pending.isWatched(now) ? FreshnessBudget.EVALUATION_GAP_MILLIS : FreshnessBudget.REPORT_GAP_MILLIS;
+        long longest = pending.isWatched(hub.now())
+                ? FreshnessBudget.EVALUATION_GAP_MILLIS
+                : FreshnessBudget.REPORT_GAP_MILLIS;
         long restedAt = pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, longest);
         boolean mayRest = restedAt > dueAt
                 && urgency != Urgency.REPLIES
                 && !pending.answer().hasReaders()
-                && (pending.window().end() > clock.time() || awaitsSeals(pending));
+                && (pending.window().end() > hub.time() || awaitsSeals(pending));
         return mayRest ? restedAt : dueAt;
     }
 
@@ -82,10 +73,10 @@ final class EvaluationPolicy {
     }
 
     /** After a change, such as a new chain or a loss of totals, a site may have to be asked for the window. Only an evaluation finds that out. */
-    private boolean areSealsComing(PendingAnswer pending, Now now) {
+    private boolean areSealsComing(PendingAnswer pending, HubKnowledge hub) {
         return pending.wasSeenRunning()
-                && clock.time() < sealsDueBy(pending)
-                && now.since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
+                && hub.time() < sealsDueBy(pending)
+                && hub.now().since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
                 && !ledger.hasLostTotals(pending.windowId())
                 && awaitsSeals(pending);
     }
@@ -101,9 +92,9 @@ final class EvaluationPolicy {
     }
 
     /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
-    private boolean restsOnPeer(PendingAnswer pending) {
+    private boolean restsOnPeer(PendingAnswer pending, HubKnowledge hub) {
         return pending.inquiry().isExpiredAtSite()
-                && links.peer().isUp()
+                && hub.isOtherHubUp()
                 && !ledger.snapshotOf(pending.windowId()).hasTotals();
     }
 }

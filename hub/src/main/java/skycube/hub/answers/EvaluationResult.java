@@ -6,7 +6,7 @@ record EvaluationResult(Evaluation evaluation, Evaluation.Conclusion conclusion)
         return evaluation.pending();
     }
 
-    WindowSites roll() {
-        return evaluation.roll();
+    WindowSites windowSites() {
+        return evaluation.windowSites();
     }
 }

@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,35 +50,36 @@ final class FinalsAwaitingClaims {
     }
 
     /** Removes and returns up to that many of the offers whose need is met. */
-    Map<Need, List<Offer>> take(Predicate<Need> isMet, int most) {
-        var taken = new LinkedHashMap<Need, List<Offer>>();
-        int left = most;
+    List<Offer> take(Predicate<Need> isMet, int most) {
+        var taken = new ArrayList<Offer>();
         for (var waiting : byNeed.entrySet()) {
             if (isMet.test(waiting.getKey())) {
-                List<Offer> offers =
-                        waiting.getValue().values().stream().limit(left).toList();
+                List<Offer> offers = waiting.getValue().values().stream()
+                        .limit(most - taken.size())
+                        .toList();
                 for (Offer offer : offers) {
                     waiting.getValue().remove(offer.pending);
                     overdue.remove(offer.pending);
                 }
-                taken.put(waiting.getKey(), offers);
-                left -= offers.size();
+                taken.addAll(offers);
             }
         }
         byNeed.values().removeIf(Map::isEmpty);
         return taken;
     }
 
-    /** Has the windows that have waited too long evaluated as open ones. In a long outage their finals would fill the heap. */
-    void markOverdue(Now now) {
+    /** Lets go of the answers that have waited too long, which would fill the heap in a long outage. Returns their windows. */
+    List<PendingAnswer> takeOverdue(Now now) {
+        var taken = new ArrayList<PendingAnswer>();
         while (!arrivals.isEmpty() && now.since(arrivals.element().at) >= OVERDUE_MILLIS) {
             Arrival late = arrivals.remove();
             if (byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers
                     && offers.computeIfPresent(late.pending, (pending, _) -> new Offer(pending, List.of())) != null) {
                 overdue.add(late.pending);
-                late.pending.touch();
+                taken.add(late.pending);
             }
         }
+        return taken;
     }
 
     /** Forgets the windows that were copied, given up or deleted meanwhile. */

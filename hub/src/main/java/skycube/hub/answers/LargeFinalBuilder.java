@@ -76,14 +76,14 @@ final class LargeFinalBuilder {
      * Merges the answer if all that it takes has come. If there is no room for another merge, the answer comes back by
      * {@link #nextToMerge}.
      */
-    void merge(PendingAnswer pending, WindowSnapshot totals, WindowSites roll) {
-        if (!roll.contributions().stream().allMatch(site -> MergeInput.hasAllOf(pending, site, tails.store()))) {
+    void merge(PendingAnswer pending, WindowSnapshot totals, WindowSites windowSites) {
+        if (!windowSites.contributions().stream().allMatch(site -> MergeInput.hasAllOf(pending, site, tails.store()))) {
             return;
         }
         if (mayBegin(pending) && hasRoomToMerge()) {
-            MergeInput input = MergeInput.of(pending, totals, roll.contributions(), tails.store());
+            MergeInput input = MergeInput.of(pending, totals, windowSites.contributions(), tails.store());
             var rows = new MergeTaskPlanner(pending.sharedPlan(), input, outputBytes);
-            begin(pending, roll, rows.firstPass(), Optional.of(rows));
+            begin(pending, windowSites, rows.firstPass(), Optional.of(rows));
             inputs.put(pending, input);
         } else if (mayBegin(pending)) {
             waitingToMerge.add(pending);
@@ -94,9 +94,9 @@ final class LargeFinalBuilder {
      * Stores exact rows over complete sites as the final answer. That is quick, and so waits for no merge. If it must wait for
      * another such answer, the window is evaluated again later.
      */
-    void store(PendingAnswer pending, Rows rows, WindowSites roll) {
+    void store(PendingAnswer pending, Rows rows, WindowSites windowSites) {
         if (mayBegin(pending) && jobs.size() == inputs.size()) {
-            begin(pending, roll, FinalPartsWritingTask.of(rows, outputBytes), Optional.empty());
+            begin(pending, windowSites, FinalPartsWritingTask.of(rows, outputBytes), Optional.empty());
         } else if (mayBegin(pending)) {
             waitingToStore.add(pending);
         }
@@ -155,8 +155,11 @@ final class LargeFinalBuilder {
     }
 
     private void begin(
-            PendingAnswer pending, WindowSites roll, LargeFinalTask firstPass, Optional<MergeTaskPlanner> secondPass) {
-        jobs.put(pending, new LargeFinalJob(pending, roll, firstPass, secondPass, finals, tails.store()));
+            PendingAnswer pending,
+            WindowSites windowSites,
+            LargeFinalTask firstPass,
+            Optional<MergeTaskPlanner> secondPass) {
+        jobs.put(pending, new LargeFinalJob(pending, windowSites, firstPass, secondPass, finals, tails.store()));
         pending.merge().setUnderWay(true);
     }
 

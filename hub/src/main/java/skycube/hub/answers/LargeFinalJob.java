@@ -49,7 +49,7 @@ final class LargeFinalJob {
     /** @param secondPass makes rows of the sorted runs, if the first pass leaves any */
     LargeFinalJob(
             PendingAnswer pending,
-            WindowSites roll,
+            WindowSites windowSites,
             LargeFinalTask firstPass,
             Optional<MergeTaskPlanner> secondPass,
             FinalAnswerStore finals,
@@ -58,9 +58,9 @@ final class LargeFinalJob {
         this.secondPass = secondPass;
         this.finals = finals;
         this.tails = tails;
-        fleetVersion = roll.fleetVersion();
-        sites = roll.contributions().stream()
-                .map(site -> coverageOf(site, roll))
+        fleetVersion = windowSites.fleetVersion();
+        sites = windowSites.contributions().stream()
+                .map(site -> coverageOf(site, windowSites))
                 .toList();
         writer = new FinalStorageFormat.Writer(pending.sharedPlan().plan(), pending.window());
         slots.add(new Slot(firstPass));
@@ -127,7 +127,7 @@ final class LargeFinalJob {
         return page.size();
     }
 
-    private Coverage coverageOf(SiteContribution site, WindowSites roll) {
+    private Coverage coverageOf(SiteContribution site, WindowSites windowSites) {
 
         boolean hasLoss = pending.sharedPlan().hasLoss(site.site(), pending.window());
         return new Coverage(
@@ -138,6 +138,6 @@ final class LargeFinalJob {
                 Set.of(),
                 hasLoss,
                 site.silentProducers(),
-                roll.keptFrom(site.site()));
+                windowSites.keptFrom(site.site()));
     }
 }

@@ -24,25 +24,25 @@ import skycube.wire.TailMessage.Declined;
 final class LargeFinals {
     private final SyncedWindows ledger;
     private final SharedPlans plans;
-    private final WindowSitesFinder rollCall;
+    private final WindowSitesFinder sitesFinder;
     private final FinalPublisher publisher;
-    private final ChangedWindowPolicy changed;
+    private final CountedLossNotes lossNotes;
     private final TailFetcher tails;
     private final LargeFinalBuilder builder;
 
     LargeFinals(
             SyncedWindows ledger,
             SharedPlans plans,
-            WindowSitesFinder rollCall,
+            WindowSitesFinder sitesFinder,
             FinalPublisher publisher,
-            ChangedWindowPolicy changed,
+            CountedLossNotes lossNotes,
             TailFetcher tails,
             LargeFinalBuilder builder) {
         this.ledger = ledger;
         this.plans = plans;
-        this.rollCall = rollCall;
+        this.sitesFinder = sitesFinder;
         this.publisher = publisher;
-        this.changed = changed;
+        this.lossNotes = lossNotes;
         this.tails = tails;
         this.builder = builder;
     }
@@ -86,49 +86,48 @@ final class LargeFinals {
     }
 
     /** Calls on the builder if the answer needs it. Returns, by site, the asks for a merge if it needs one. */
-    Optional<Map<String, Ask>> pursueFinal(EvaluationResult one, Now now) {
+    Optional<Map<String, Ask>> pursueFinal(EvaluationResult one, HubKnowledge hub) {
         PendingAnswer pending = one.pending();
         boolean isFull = ledger.full().contains(pending.windowId());
         if (!one.conclusion().result().exact()
                 && (pending.merge().isNeeded()
                         || (isFull && one.evaluation().needsManyPercentiles(one.conclusion())))) {
-            return Optional.of(pursueMerge(pending, now));
+            return Optional.of(pursueMerge(pending, hub));
         }
         pending.merge().setGroups(0);
         pending.merge().setCanUseFilters(one.evaluation().canUseFilters(one.conclusion()));
         if (one.conclusion().awaitsStoring()) {
-            store(pending, one.conclusion().shown().answer().rows(), one.roll(), now);
+            store(pending, one.conclusion().shown().answer().rows(), one.windowSites(), hub);
         }
         return Optional.empty();
     }
 
     /** Stores exact rows over complete sites as the final answer, once that is allowed. */
-    void store(PendingAnswer pending, Rows rows, WindowSites roll, Now now) {
-        if (publisher.mayStore(pending, roll, now)) {
-            builder.store(pending, rows, roll);
+    void store(PendingAnswer pending, Rows rows, WindowSites windowSites, HubKnowledge hub) {
+        if (publisher.mayStore(pending, windowSites, hub)) {
+            builder.store(pending, rows, windowSites);
         }
     }
 
     /** Has the final answer merged on disk if all that it takes has come. Returns an ask for each site that it waits for. */
-    Map<String, Ask> pursueMerge(PendingAnswer pending, Now now) {
-        List<FleetSite> leftOut = changed.sitesToLeaveOut(pending);
-        changed.syncNotes();
-        WindowSnapshot totals = rollCall.snapshotOf(pending);
-        WindowSites roll = rollCall.call(pending, totals, leftOut, now);
+    Map<String, Ask> pursueMerge(PendingAnswer pending, HubKnowledge hub) {
+        List<FleetSite> leftOut = lossNotes.sitesToLeaveOut(pending, hub);
+        lossNotes.sync();
+        WindowSnapshot totals = sitesFinder.snapshotOf(pending);
+        WindowSites windowSites = sitesFinder.find(pending, totals, leftOut, hub);
         var asks = new TreeMap<String, Ask>();
-        roll.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
-        for (SiteContribution site : roll.contributions()) {
+        windowSites.unheard().forEach(site -> asks.put(site, askFor(pending, true)));
+        for (SiteContribution site : windowSites.contributions()) {
             if (!site.isComplete() || lacksTail(pending, site)) {
                 asks.put(site.site(), askFor(pending, !site.isComplete()));
             }
         }
         pending.merge().setGroups(1 + totals.mostGroups());
         pending.merge().setAwaited(asks.keySet());
-        if (publisher.mayBeFinal(pending, roll)
-                && totals.hasTotals()
-                && asks.isEmpty()
-                && publisher.mayStore(pending, roll, now)) {
-            builder.merge(pending, totals, roll);
+        Optional<Hold> hold = publisher.holdOn(pending, windowSites, hub);
+        pending.onJudged(hold);
+        if (hold.isEmpty() && totals.hasTotals() && asks.isEmpty() && publisher.mayStore(pending, windowSites, hub)) {
+            builder.merge(pending, totals, windowSites);
         }
         return asks;
     }

@@ -254,9 +254,7 @@ final class LiveQueryState {
     @Nullable
     PendingAnswer open(Span window) {
         holdFinal(window);
-        return sharedPlan
-                .pendingAnswers()
-                .computeIfAbsent(window, _ -> isOver(window) ? null : new PendingAnswer(sharedPlan, window));
+        return sharedPlan.pendingAnswers().containsKey(window) || !isOver(window) ? sharedPlan.open(window) : null;
     }
 
     void follow(AnswerFollower follower, OptionalLong from, @Nullable AnswerProvenance after, long time) {

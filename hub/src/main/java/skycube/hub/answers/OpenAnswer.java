@@ -41,10 +41,10 @@ final class OpenAnswer {
     private record Published() implements State {}
 
     /** It waits for the sites' replies to sharpen it, and readers have the answer before it. */
-    private record Held(AnswerVersion next, PublishDelay delay) implements State {}
+    private record Delayed(AnswerVersion next, PublishDelay delay) implements State {}
 
-    /** The {@link CatchUpAnswerGate} forbids showing it, and readers have nothing. */
-    private record KeptBack(String reason) implements State {}
+    /** The {@link ShowPolicy} forbids showing it, and readers have nothing. */
+    private record KeptBack(Hold hold) implements State {}
 
     private final PendingAnswer pending;
     private final List<Reader> readers = new ArrayList<>();
@@ -65,16 +65,18 @@ final class OpenAnswer {
 
     /** The answer that readers have, if nothing has happened that it lacks. */
     Optional<AnswerVersion> current() {
-        return pending.schedule().isCurrent() && !isHeld() ? Optional.ofNullable(shown) : Optional.empty();
+        return pending.schedule().isCurrent() && !isDelayed() ? Optional.ofNullable(shown) : Optional.empty();
     }
 
-    boolean isHeld() {
-        return state instanceof Held;
+    boolean isDelayed() {
+        return state instanceof Delayed;
     }
 
     /** The newest answer, while it waits for the sites' replies to sharpen it. */
-    Optional<Answer> held(Now now) {
-        return state instanceof Held held ? Optional.of(held.next.asOf(now).answer()) : Optional.empty();
+    Optional<Answer> delayed(Now now) {
+        return state instanceof Delayed delayed
+                ? Optional.of(delayed.next.asOf(now).answer())
+                : Optional.empty();
     }
 
     boolean isKeptBack() {
@@ -92,7 +94,7 @@ final class OpenAnswer {
 
     /** The elapsed time at which {@link #poll} may have something new to show. */
     long changesAt(Now now) {
-        if (isHeld()) {
+        if (isDelayed()) {
             return now.elapsed();
         }
         if (shown == null || shown.freshness().endsAt() == Long.MAX_VALUE) {
@@ -111,7 +113,7 @@ final class OpenAnswer {
         return shown != null && PublishDelay.isRunningOut(shown.staleSince(), now);
     }
 
-    /** Whether the next answer could be held until that elapsed time. */
+    /** Whether the next answer could be delayed until that elapsed time. */
     boolean canBeHeldUntil(long elapsed) {
         return shown == null || PublishDelay.lastMomentFor(shown.staleSince()) >= elapsed;
     }
@@ -124,7 +126,7 @@ final class OpenAnswer {
     /** The sum over the answers that it keeps. */
     long keptBytes(ToLongFunction<AnswerVersion> bytesOf) {
         return (shown == null ? 0 : bytesOf.applyAsLong(shown))
-                + (state instanceof Held held ? bytesOf.applyAsLong(held.next) : 0);
+                + (state instanceof Delayed delayed ? bytesOf.applyAsLong(delayed.next) : 0);
     }
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
@@ -136,7 +138,7 @@ final class OpenAnswer {
             reply(reader, shown, now);
         } else {
             readers.add(reader);
-            if (!pending.schedule().isEvaluating() && !isHeld()) {
+            if (!pending.schedule().isEvaluating() && !isDelayed()) {
                 pending.touch();
             }
         }
@@ -152,22 +154,22 @@ final class OpenAnswer {
 
     /** Readies a result for {@link #offer}. Workers may call it while the hub's thread waits for them. */
     AnswerVersion inSuccession(AnswerVersion result) {
-        AnswerVersion latest = state instanceof Held held ? held.next : shown;
+        AnswerVersion latest = state instanceof Delayed delayed ? delayed.next : shown;
         return latest == null ? result : result.remembering(latest);
     }
 
     /** Shows the result, or holds it back for a time that depends on how loose its bounds are. */
-    void offer(AnswerVersion result, WindowSites roll, Blur blur, LinkConditions links, Now now) {
-        Held earlier = state instanceof Held held ? held : null;
-        if (isInArrears() && roll.hasOpenReportAfter(arrearsAt)) {
+    void offer(AnswerVersion result, WindowSites windowSites, Blur blur, LinkConditions links, Now now) {
+        Delayed earlier = state instanceof Delayed delayed ? delayed : null;
+        if (isInArrears() && windowSites.hasOpenReportAfter(arrearsAt)) {
             arrearsAt = Now.LONG_AGO;
         }
         PublishDelay delay = earlier != null ? earlier.delay : newDelay(now);
-        if (!roll.unreachable().isEmpty() && roll.isSettled()) {
+        if (!windowSites.unreachable().isEmpty() && windowSites.isSettled()) {
             arrearsAt = now.elapsed();
         }
         delay.onEvaluated(blur, earlier == null || !earlier.next.revision().covers(result.revision()), links, now);
-        state = new Held(result, delay);
+        state = new Delayed(result, delay);
         // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
         boolean bringsSitesBack = shown != null
                 && delay.isOutOfTime(now)
@@ -178,9 +180,9 @@ final class OpenAnswer {
         }
     }
 
-    void keepBack(String reason) {
+    void keepBack(Hold hold) {
         shown = null;
-        state = new KeptBack(reason);
+        state = new KeptBack(hold);
     }
 
     /** Whatever kept the answer back is over. Those who wait are given the last answer, if there is one. */
@@ -191,13 +193,13 @@ final class OpenAnswer {
         }
     }
 
-    /** Drops the answers without showing one that is held. */
+    /** Drops the answers without showing one that is delayed. */
     void forget() {
         shown = null;
-        state = isHeld() ? new Published() : state;
+        state = isDelayed() ? new Published() : state;
     }
 
-    /** Shows the newest answer if it was held, and then lets go of it. */
+    /** Shows the newest answer if it was delayed, and then lets go of it. */
     void evict(Now now) {
         release(now);
         shown = null;
@@ -209,13 +211,13 @@ final class OpenAnswer {
             nameOverdueSites(now);
         }
         switch (state) {
-            case KeptBack(String reason) -> {
+            case KeptBack(Hold hold) -> {
                 while (hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
-                    readers.removeFirst().reply.complete(new AnswerReply.NotYet(reason));
+                    readers.removeFirst().reply.complete(hold.asReply());
                 }
             }
-            case Held held -> {
-                PublishDelay delay = held.delay;
+            case Delayed delayed -> {
+                PublishDelay delay = delayed.delay;
                 if (delay.isOver(now) || (shown == null && hasReaders() && delay.hasWaited(now))) {
                     release(now);
                 } else if (delay.hasWaited(now) || PublishDelay.leavesNoTimeToWait(replacedStaleSince, now)) {
@@ -240,12 +242,12 @@ final class OpenAnswer {
         return new PublishDelay(isInArrears() ? now.elapsed() : staleSince, now);
     }
 
-    /** An answer that has grown too old makes way for the one that is held, or else says so. */
+    /** An answer that has grown too old makes way for the one that is delayed, or else says so. */
     private void nameOverdueSites(Now now) {
         if (shown == null || !shown.freshness().hasEnded(now)) {
             return;
         }
-        if (isHeld()) {
+        if (isDelayed()) {
             release(now);
         } else {
             shown = shown.asOf(now);
@@ -254,8 +256,8 @@ final class OpenAnswer {
     }
 
     private void release(Now now) {
-        if (state instanceof Held held) {
-            AnswerVersion result = held.next.asOf(now);
+        if (state instanceof Delayed delayed) {
+            AnswerVersion result = delayed.next.asOf(now);
             state = new Published();
             replacedStaleSince = shown == null ? Now.LONG_AGO : shown.staleSince();
             shown = result;

@@ -15,7 +15,7 @@ import skycube.sql.Result;
 final class PaneEvaluation {
     private final Plan plan;
     private final Span window;
-    private final WindowSites roll;
+    private final WindowSites windowSites;
     private final List<PaneSnapshot> panes;
     private final PaneMerger merger;
     private final AnswerCoverageList coverage;
@@ -23,18 +23,18 @@ final class PaneEvaluation {
 
     PaneEvaluation(
             PendingAnswer pending,
-            WindowSites roll,
+            WindowSites windowSites,
             List<SitePaneCoverage> sites,
             List<PaneSnapshot> panes,
             NumberedKeySet keys) {
         SharedPlan shared = pending.sharedPlan();
-        this.roll = roll;
+        this.windowSites = windowSites;
         this.panes = panes;
         plan = shared.plan();
         window = pending.window();
         merger = new PaneMerger(
                 plan, keys.snapshot(), panes.stream().map(PaneSnapshot::groups).toList());
-        coverage = new AnswerCoverageList(pending, roll, false);
+        coverage = new AnswerCoverageList(pending, windowSites, false);
         revision = new AnswerProvenance(window.start(), false, new SiteProvenanceTable(sites.size()));
         sites.forEach(site -> revision.sites().append(site.site(), site.knowledge(shared.newestLossAt(site.site()))));
     }
@@ -48,19 +48,19 @@ final class PaneEvaluation {
         Result result = plan.evaluate(groups);
         var answer = new Answer(
                 window,
-                revision.text(roll.writtenOff()),
+                revision.text(windowSites.writtenOff()),
                 false,
                 result.exact(),
                 coverage.ofAnswer(result.exact()),
-                roll.missing(),
-                roll.writtenOff(),
+                windowSites.missing(),
+                windowSites.writtenOff(),
                 plan.outputs(),
                 result,
                 result.unlisted(),
                 List.of(),
                 List.of(),
                 Map.of(),
-                roll.withoutRecords());
+                windowSites.withoutRecords());
         boolean isLast = mayBeFinal && result.exact();
         boolean isEncoded =
                 isLast && result.listing().orElseThrow().listedKeyBytes() <= Evaluation.MAX_KEY_BYTES_AT_ONCE;
@@ -69,10 +69,10 @@ final class PaneEvaluation {
                         answer,
                         revision,
                         false,
-                        roll.open().staleSince(plan),
-                        roll.open().freshness()),
+                        windowSites.open().staleSince(plan),
+                        windowSites.open().freshness()),
                 isLast,
-                isEncoded ? FinalAnswerStore.encode(plan, answer, roll.fleetVersion()) : List.of(),
+                isEncoded ? FinalAnswerStore.encode(plan, answer, windowSites.fleetVersion()) : List.of(),
                 new PaneSteering(plan, groups, result, panes));
     }
 }

@@ -8,16 +8,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skycube.cube.Now;
 import skycube.cube.SiteLocation;
 import skycube.hub.answers.PublishDelay.LinkConditions;
 import skycube.hub.asks.OpenWindowSteering;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SyncedWindows;
-import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteStanding;
+import skycube.hub.links.SiteStandings;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.FleetSite;
 import skycube.wire.OrderMessage.Ask;
@@ -29,180 +30,183 @@ import skycube.wire.SendThreshold;
  */
 final class PaneEvaluator {
     private static final long CELLS_PER_MILLISECOND = 100_000;
-    private static final String NO_OPEN_ANSWER =
-            "that window's panes have more groups than this hub's heap can hold, or a failure has cost"
-                    + " it one of them, so it has no answer before the final one";
 
-    private final WindowSitesFinder rollCall;
+    private final WindowSitesFinder sitesFinder;
     private final SyncedWindows ledger;
-    private final LinkState links;
+    private final SiteOrders orders;
     private final WorkerPool workerPool;
     private final FinalPublisher publisher;
     private final LargeFinals largeFinals;
-    private final CatchUpAnswerGate gate;
     private final EvaluationBudget budget;
-    private final List<Runnable> concluded = new ArrayList<>();
+    private final List<Consumer<HubKnowledge>> concluded = new ArrayList<>();
 
     PaneEvaluator(
-            WindowSitesFinder rollCall,
+            WindowSitesFinder sitesFinder,
             SyncedWindows ledger,
-            LinkState links,
+            SiteOrders orders,
             WorkerPool workerPool,
             FinalPublisher publisher,
             LargeFinals largeFinals,
-            CatchUpAnswerGate gate,
             EvaluationBudget budget) {
-        this.rollCall = rollCall;
+        this.sitesFinder = sitesFinder;
         this.ledger = ledger;
-        this.links = links;
+        this.orders = orders;
         this.workerPool = workerPool;
         this.publisher = publisher;
         this.largeFinals = largeFinals;
-        this.gate = gate;
+
         this.budget = budget;
     }
 
-    /** @param leftOut see {@link ChangedWindowPolicy#sitesToLeaveOut} */
-    void begin(PendingAnswer pending, List<FleetSite> leftOut, Now now) {
+    /** @param leftOut see {@link CountedLossNotes#sitesToLeaveOut} */
+    void begin(PendingAnswer pending, List<FleetSite> leftOut, HubKnowledge hub) {
         PaneCache cache = pending.sharedPlan().panes().orElseThrow();
         pending.schedule().onBegun();
         if (budget.isTooLarge(Math.max(cache.memoryBytes(), bytesOf(pending, cache)))) {
-            cache.onOverflow(now);
+            cache.onOverflow(hub.now());
         }
-        if (cache.hasOverflowed(now)) {
-            withhold(pending, now);
+        if (cache.hasOverflowed(hub.now())) {
+            withhold(pending, hub);
             return;
         }
-        cache.panesIn(pending.window(), rollCall.placesIn(pending, leftOut), ledger, now)
-                .ifPresentOrElse(panes -> begin(pending, leftOut, panes, cache, now), pending::postpone);
+        cache.panesIn(pending.window(), sitesFinder.placesIn(pending, leftOut), ledger, hub.now())
+                .ifPresentOrElse(panes -> begin(pending, leftOut, panes, cache, hub), pending::postpone);
     }
 
     private void begin(
-            PendingAnswer pending, List<FleetSite> leftOut, List<PaneSnapshot> panes, PaneCache cache, Now now) {
+            PendingAnswer pending,
+            List<FleetSite> leftOut,
+            List<PaneSnapshot> panes,
+            PaneCache cache,
+            HubKnowledge hub) {
         var sites = new ArrayList<SitePaneCoverage>();
-        WindowSites roll = rollCall.callPanes(pending, panes, leftOut, sites::add, now);
-        pending.want(asksFor(roll, panes, cache), OpenWindowSteering.Haste.NONE, now);
-        pending.expectSitesOf(roll);
+        WindowSites windowSites = sitesFinder.findInPanes(pending, panes, leftOut, sites::add, hub);
+        pending.want(asksFor(windowSites, panes, cache, hub.sites()), OpenWindowSteering.Haste.NONE, hub.now());
+        pending.expectSitesOf(windowSites);
         if (budget.isNearlyTooLarge(bytesOf(pending, cache))) {
             panes.stream().filter(PaneSnapshot::isGrowing).map(PaneSnapshot::id).forEach(ledger::markFull);
         }
-        if (publisher.hasEnded(pending.window()) && panes.stream().anyMatch(pane -> isUnattainable(pane, cache))) {
+        if (hub.mayHaveEnded(pending.window()) && panes.stream().anyMatch(pane -> isUnattainable(pane, cache))) {
             pending.evaluateWholeNext();
         }
         if (panes.stream().anyMatch(pane -> ledger.hasLostTotals(pane.id()))) {
-            withhold(pending, now);
+            withhold(pending, hub);
         } else if (sites.stream().anyMatch(SitePaneCoverage::hasGap)) {
-            pending.onAwaitingPanes(now);
-        } else if (!isNeeded(pending, now) && sites.stream().allMatch(SitePaneCoverage::isWhole)) {
-            pending.onLeftUnmade(now);
+            pending.onHeld(new Hold(Hold.Reason.PANES_MISSING), 0, hub.now());
+        } else if (!isNeeded(pending, hub) && sites.stream().allMatch(SitePaneCoverage::isWhole)) {
+            pending.onLeftUnmade(hub.now());
         } else {
             // A site that lacks some pane is not in the answer, so its other panes must not be either.
             Set<String> names = sites.stream()
                     .filter(SitePaneCoverage::isHeard)
                     .map(SitePaneCoverage::site)
                     .collect(Collectors.toSet());
-            List<SiteLocation> heard = rollCall.placesIn(pending, leftOut).stream()
+            List<SiteLocation> heard = sitesFinder.placesIn(pending, leftOut).stream()
                     .filter(place -> names.contains(place.site()))
                     .toList();
-            cache.panesIn(pending.window(), heard, ledger, now)
+            cache.panesIn(pending.window(), heard, ledger, hub.now())
                     .filter(_ -> budget.reserveBytes(pending, bytesOf(pending, cache)))
-                    .ifPresentOrElse(ofHeard -> conclude(pending, roll, sites, ofHeard, cache), pending::postpone);
+                    .ifPresentOrElse(
+                            ofHeard -> conclude(pending, windowSites, sites, ofHeard, cache, hub), pending::postpone);
         }
     }
 
-    private boolean isNeeded(PendingAnswer pending, Now now) {
-        return publisher.hasEnded(pending.window())
+    private static boolean isNeeded(PendingAnswer pending, HubKnowledge hub) {
+        return hub.mayHaveEnded(pending.window())
                 || pending.isFollowed()
-                || pending.answer().isRead(now)
-                || gate.awaitsReports(pending);
+                || pending.answer().isRead(hub.now())
+                || ShowPolicy.mayHaveMissedReports(pending, hub);
     }
 
     private static long bytesOf(PendingAnswer pending, PaneCache cache) {
         return EvaluationBudget.bytesOfRows(pending, cache.keys().size());
     }
 
-    private void withhold(PendingAnswer pending, Now now) {
-        if (publisher.hasEnded(pending.window())) {
+    private static void withhold(PendingAnswer pending, HubKnowledge hub) {
+        if (hub.mayHaveEnded(pending.window())) {
             pending.evaluateWholeNext();
         }
-        pending.onAnswerWithheld(NO_OPEN_ANSWER, now);
+        pending.onHeld(Hold.Reason.PANES_UNUSABLE, hub.now());
     }
 
     private void conclude(
             PendingAnswer pending,
-            WindowSites roll,
+            WindowSites windowSites,
             List<SitePaneCoverage> sites,
             List<PaneSnapshot> panes,
-            PaneCache cache) {
-        var evaluation = new PaneEvaluation(pending, roll, sites, panes, cache.keys());
-        boolean mayBeFinal = publisher.mayBeFinal(pending, roll);
+            PaneCache cache,
+            HubKnowledge hub) {
+        var evaluation = new PaneEvaluation(pending, windowSites, sites, panes, cache.keys());
+        Optional<Hold> holdOnFinal = publisher.holdOn(pending, windowSites, hub);
+        pending.onJudged(holdOnFinal);
         long workMillis =
                 panes.stream().mapToLong(pane -> pane.groups().rows().length).sum() / CELLS_PER_MILLISECOND;
         workerPool.later(
                 () -> workerPool.attempt(
                         pending.window(),
-                        () -> evaluation.conclude(mayBeFinal),
+                        () -> evaluation.conclude(holdOnFinal.isEmpty()),
                         pending.schedule().failures()::noteCause),
-                (result, now) -> concluded.add(() -> result.ifPresentOrElse(
-                        outcome -> act(pending, roll, outcome, workMillis, now),
+                (result, now) -> concluded.add(later -> result.ifPresentOrElse(
+                        outcome -> act(pending, windowSites, outcome, workMillis, later),
                         () -> pending.onEvaluationFailed(now))));
     }
 
     /** Acts on the results that the worker pool has handed back in this turn. */
-    void act() {
-        concluded.forEach(Runnable::run);
+    void act(HubKnowledge hub) {
+        concluded.forEach(result -> result.accept(hub));
         concluded.clear();
     }
 
     private void act(
-            PendingAnswer pending, WindowSites roll, PaneEvaluation.Outcome outcome, long workMillis, Now now) {
+            PendingAnswer pending,
+            WindowSites windowSites,
+            PaneEvaluation.Outcome outcome,
+            long workMillis,
+            HubKnowledge hub) {
 
-        if (!pending.isOpen()
-                || pending.schedule().isOutdated()
-                || roll.fleetVersion() != rollCall.fleet().version()) {
+        if (!pending.isOpen() || pending.schedule().isOutdated() || windowSites.fleetVersion() != hub.fleetVersion()) {
             pending.postpone();
         } else if (outcome.isLast()) {
             if (outcome.encoded().isEmpty()) {
-                largeFinals.store(pending, outcome.open().answer().rows(), roll, now);
+                largeFinals.store(pending, outcome.open().answer().rows(), windowSites, hub);
             } else {
-                publisher.offer(pending, roll, outcome.encoded(), now);
+                publisher.offer(pending, windowSites, outcome.encoded(), hub);
             }
-            pending.onAwaitingStore(workMillis, now);
+            pending.onAwaitingStore(workMillis, hub.now());
         } else {
-            outcome.steering().order(links.sites(), now);
-            gate.onEvaluated(pending, outcome.open(), now);
-            gate.objectionTo(pending)
-                    .ifPresentOrElse(
-                            objection -> pending.onKeptBack(objection, workMillis, now),
-                            () -> pending.onEvaluated(
-                                    pending.answer().inSuccession(outcome.open()),
-                                    roll,
-                                    outcome.steering().blur(),
-                                    LinkConditions.UNKNOWN,
-                                    workMillis,
-                                    now));
+            outcome.steering().order(orders, hub);
+            pending.onEvaluated(
+                    pending.answer().inSuccession(outcome.open()),
+                    windowSites,
+                    outcome.steering().blur(),
+                    LinkConditions.UNKNOWN,
+                    workMillis,
+                    hub);
         }
     }
 
     /** Each window asks each site for its oldest pane that is not settled. So together they ask for all, the newest first. */
-    private Map<String, Ask> asksFor(WindowSites roll, List<PaneSnapshot> panes, PaneCache cache) {
+    private Map<String, Ask> asksFor(
+            WindowSites windowSites, List<PaneSnapshot> panes, PaneCache cache, SiteStandings standings) {
         var asks = new TreeMap<String, Ask>();
-        Stream.concat(roll.unheard().stream(), roll.contributions().stream().map(SiteContribution::site))
-                .map(links.sites()::get)
+        Stream.concat(
+                        windowSites.unheard().stream(),
+                        windowSites.contributions().stream().map(SiteContribution::site))
+                .map(standings::get)
                 .forEach(site -> panes.stream()
                         .takeWhile(pane ->
                                 pane.id().window().end() <= site.progress().sealedBefore())
                         .flatMap(pane -> askFor(site, pane, cache).stream())
                         .findFirst()
-                        .ifPresent(ask -> asks.put(site.site().name(), ask)));
+                        .ifPresent(ask -> asks.put(site.name(), ask)));
         return asks;
     }
 
-    private Optional<Ask> askFor(SiteReceiver site, PaneSnapshot pane, PaneCache cache) {
-        PaneSnapshot.Part part = pane.parts().get(site.site().name());
+    private Optional<Ask> askFor(SiteStanding site, PaneSnapshot pane, PaneCache cache) {
+        PaneSnapshot.Part part = pane.parts().get(site.name());
         boolean isLacking = part == null || !part.isComplete();
         boolean isWanted = isLacking
-                ? !ledger.isFollowed(site.site().name(), site.chain(), pane.id())
+                ? !ledger.isFollowed(site.name(), site.chain().id(), pane.id())
                 : requireNonNull(part).withholds() && !isUnattainable(pane, cache);
         return isWanted
                 ? Optional.of(new Ask(

@@ -8,10 +8,11 @@ import skycube.cube.GroupKey;
 import skycube.cube.Now;
 import skycube.hub.asks.DecidingGroups;
 import skycube.hub.asks.OpenWindowSteering;
+import skycube.hub.asks.SiteOrderBatcher;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.asks.WatchedGroups;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.links.SiteReceiver;
-import skycube.hub.links.SiteReceiverRegistry;
+import skycube.hub.links.SiteStanding;
 import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
@@ -30,20 +31,22 @@ final class PaneSteering {
     private final WatchedGroups watch;
     private final List<Need> needs;
 
-    /** Any thread may call it. */
     PaneSteering(Plan plan, BoundedGroups groups, Result result, List<PaneSnapshot> panes) {
         this.plan = plan.fingerprint();
         records = LongStream.of(groups.low()[0]).sum();
-        DecidingGroups focus = DecidingGroups.of(plan, groups, result, new long[] {records});
+        DecidingGroups deciding = DecidingGroups.of(plan, groups, result, new long[] {records});
         IntFunction<GroupKey> nameOf = row -> new GroupKey(groups.keys().get(row));
-        blur = focus.blur() == DecidingGroups.Blur.NONE && !result.exact() ? DecidingGroups.Blur.SLIGHT : focus.blur();
-        watch = new WatchedGroups(IntStream.of(focus.watch()).mapToObj(nameOf).toList());
+        blur = deciding.blur() == DecidingGroups.Blur.NONE && !result.exact()
+                ? DecidingGroups.Blur.SLIGHT
+                : deciding.blur();
+        watch = new WatchedGroups(
+                IntStream.of(deciding.watch()).mapToObj(nameOf).toList());
         needs = panes.stream()
                 .filter(pane -> pane.groups().groups().unseen() != null)
                 .map(pane -> new Need(
                         pane,
                         pane.groups()
-                                .inexactAmong(focus.watch())
+                                .inexactAmong(deciding.watch())
                                 .mapToObj(nameOf)
                                 .toList()))
                 .toList();
@@ -54,27 +57,26 @@ final class PaneSteering {
     }
 
     /** Has the sites watch those groups in their open panes, and send them from their sealed ones. */
-    void order(SiteReceiverRegistry sites, Now now) {
+    void order(SiteOrders orders, HubKnowledge hub) {
         for (Need need : needs) {
             need.pane.parts().forEach((name, part) -> {
-                if (part.withholds() && sites.get(name).isSpeaking(now)) {
-                    order(sites.get(name), part, need, now);
+                if (part.withholds() && hub.sites().get(name).isSpeaking()) {
+                    order(hub.sites().get(name), orders.to(name), part, need, hub.now());
                 }
             });
         }
     }
 
-    private void order(SiteReceiver site, PaneSnapshot.Part part, Need need, Now now) {
+    private void order(SiteStanding site, SiteOrderBatcher orders, PaneSnapshot.Part part, Need need, Now now) {
         WindowId id = need.pane.id();
         if (!part.isComplete() && site.leads()) {
-            site.orders()
-                    .steer(
-                            new OpenWindowSteering.Wish(
-                                    plan, id, LARGE, records, watch, List.of(), true, false, List.of()),
-                            now);
+            orders.steer(
+                    new OpenWindowSteering.Wish(plan, id, LARGE, records, watch, List.of(), true, false, List.of()),
+                    now);
         } else if (part.isComplete() && !need.names.isEmpty()) {
-            boolean restarts = !part.sources().getLast().chain().equals(site.chain());
-            site.orders().ask(new Ask(id.view(), id.window(), restarts, LARGE, need.names, List.of()), now);
+            boolean restarts =
+                    !part.sources().getLast().chain().equals(site.chain().id());
+            orders.ask(new Ask(id.view(), id.window(), restarts, LARGE, need.names, List.of()), now);
         }
     }
 }

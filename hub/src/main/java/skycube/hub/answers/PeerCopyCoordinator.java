@@ -76,12 +76,7 @@ final class PeerCopyCoordinator {
     private void onCopyEnded(FinalsCopier.Outcome outcome) {
         recovery.onCopyEnded(outcome);
         SharedPlan sharedPlan = outcome.sharedPlan();
-        sharedPlan.wake();
-        if (outcome.isCopied()) {
-            sharedPlan.queries().stream()
-                    .filter(query -> query.windows().has(outcome.window()))
-                    .forEach(query -> query.onCopied(outcome.window()));
-        }
+        sharedPlan.onCopyEnded(outcome.window(), outcome.isCopied());
         if (sharedPlan.pendingAnswers().get(outcome.window()) instanceof PendingAnswer pending) {
             if (outcome.isCopied()) {
                 publisher.show(pending);

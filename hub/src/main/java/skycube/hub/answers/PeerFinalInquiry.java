@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import skycube.cube.Now;
 
 /** Tracks whether the other hub has one window's final answer: when to ask it, and what it has said. */
-final class PeerFinalInquiry {
+final class PeerFinalInquiry implements WindowFacts.PeersWord {
     /** The first may have crossed the new version of the fleet on its way. */
     private static final int DENIALS = 2;
 
@@ -32,13 +32,13 @@ final class PeerFinalInquiry {
         this.isRequired = isRequired;
     }
 
-    /** Whether the other hub could have made the window final under an earlier version of the fleet. */
-    boolean isRequired() {
+    @Override
+    public boolean isRequired() {
         return isRequired;
     }
 
-    /** Whether the other hub may still turn out to have such a final answer. */
-    boolean isUnsettled() {
+    @Override
+    public boolean isUnsettled() {
         return isRequired && denials < DENIALS;
     }
 
@@ -56,7 +56,8 @@ final class PeerFinalInquiry {
         return tries > 0;
     }
 
-    boolean wasDenied() {
+    @Override
+    public boolean wasDenied() {
         return denials > 0;
     }
 

@@ -1,9 +1,11 @@
 package skycube.hub.answers;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -13,16 +15,18 @@ import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.SteeringChangeFilter;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.wire.FleetSite;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
 
 /**
- * One window of one plan, until its answer is final. Its parts each have their own states: {@link EvaluationSchedule} for the
- * work on it, {@link OpenAnswer} for its readers, {@link PeerFinalInquiry} for the other hub, and {@link MergeProgress} for a merge on
- * disk. This class has the events that concern several of them.
+ * Owns the life of one window of one plan, which {@link WindowState} lists. Every event that calls for work on the window comes
+ * through here and has the scheduler visit it. Its parts are {@link EvaluationSchedule} for that work, {@link OpenAnswer} for its
+ * readers, {@link PeerFinalInquiry} for the other hub, and {@link MergeProgress} for a merge on disk.
  */
-final class PendingAnswer {
+final class PendingAnswer implements WindowFacts {
     private static final AnswerReply.NotYet EVALUATION_FAILED =
             new AnswerReply.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
 
@@ -37,10 +41,8 @@ final class PendingAnswer {
     private final SteeringChangeFilter steering = new SteeringChangeFilter();
     private Haste haste = Haste.NONE;
 
-    /** Whether its last evaluation came too early to be final. */
-    private boolean isFinalDeferred;
+    private WindowState state = WindowState.OPEN;
 
-    /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
     private boolean mayLackReports = true;
 
     /** Whether nobody needs its news for now, so that more of the same does not wake its plan. */
@@ -62,8 +64,29 @@ final class PendingAnswer {
         return sharedPlan;
     }
 
-    Span window() {
+    @Override
+    public Span window() {
         return window;
+    }
+
+    @Override
+    public boolean usesRegion() {
+        return sharedPlan.plan().usesRegion();
+    }
+
+    @Override
+    public List<FleetSite> sites() {
+        return sharedPlan.sitesIn(window);
+    }
+
+    @Override
+    public boolean restsOn(String site) {
+        return sharedPlan.restsOn(site, window);
+    }
+
+    @Override
+    public boolean wasAskedBefore(long time) {
+        return sharedPlan.wasAskedBefore(window, time);
     }
 
     WindowId windowId() {
@@ -90,7 +113,8 @@ final class PendingAnswer {
         return merge;
     }
 
-    PeerFinalInquiry inquiry() {
+    @Override
+    public PeerFinalInquiry inquiry() {
         return inquiry;
     }
 
@@ -106,9 +130,13 @@ final class PendingAnswer {
         return steering;
     }
 
+    WindowState state() {
+        return state;
+    }
+
     /** False once it is final, given up, or no longer asked. */
     boolean isOpen() {
-        return sharedPlan.pendingAnswers().get(window) == this;
+        return state.isWaiting();
     }
 
     boolean isFollowed() {
@@ -132,20 +160,9 @@ final class PendingAnswer {
         wasSeenRunning = true;
     }
 
-    boolean isFinalDeferred() {
-        return isFinalDeferred;
-    }
-
-    void setFinalDeferred(boolean isDeferred) {
-        isFinalDeferred = isDeferred;
-    }
-
-    boolean mayLackReports() {
+    @Override
+    public boolean mayLackReports() {
         return mayLackReports;
-    }
-
-    void setMayLackReports(boolean isLacking) {
-        mayLackReports = isLacking;
     }
 
     /** The failure that has long kept it from becoming final, if there is one. The sites then keep nothing for it. */
@@ -178,7 +195,7 @@ final class PendingAnswer {
         }
         if (!isDormant || news.hasStatuses()) {
             sharedPlan.wakeAt(schedule.dueAt(
-                    answer.isHeld() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
+                    answer.isDelayed() ? EvaluationSchedule.Urgency.REPLIES : EvaluationSchedule.Urgency.ANSWER));
         }
     }
 
@@ -205,10 +222,10 @@ final class PendingAnswer {
     }
 
     /** The next evaluation waits for the sites that still owe the window something, if they are in reach. */
-    void expectSitesOf(WindowSites roll) {
-        asks = asks.alsoOwedBy(roll.open().numbers());
+    void expectSitesOf(WindowSites windowSites) {
+        asks = asks.alsoOwedBy(windowSites.open().numbers());
         var expected = (BitSet) asks.sites().clone();
-        expected.andNot(sharedPlan.siteNumbers().setOf(roll.unreachable().stream()));
+        expected.andNot(sharedPlan.siteNumbers().setOf(windowSites.unreachable().stream()));
         schedule.expect(expected);
     }
 
@@ -237,12 +254,6 @@ final class PendingAnswer {
         answer.forget();
     }
 
-    /** A site is back from an outage, and has yet to send some of the window's panes. Readers keep the last answer, if there is one. */
-    void onAwaitingPanes(Now now) {
-        onAwaitingStore(0, now);
-        close(new AnswerReply.NotYet("a site that was away has yet to send some of that window"));
-    }
-
     /** That evaluation has used up any news of its panes, so they are looked at again in a while, or at once for a reader. */
     void onWholeEvaluated(long workMillis, Now now) {
         endEvaluation(workMillis, now);
@@ -266,29 +277,76 @@ final class PendingAnswer {
         answer.evict(now);
     }
 
-    void poll(Now now) {
-        if (merge.resumeIfDue(now)) {
+    /** Ends the holds that the policy no longer upholds, and serves the readers whose wait is over. */
+    void review(HubKnowledge hub) {
+        if (answer.isKeptBack() && ShowPolicy.holdOnOpenAnswer(this, hub).isEmpty()) {
+            answer.serveLastAnswer(hub.now());
             touch();
         }
-        answer.poll(now);
+        if (state == WindowState.DEFERRED && ShowPolicy.knowsEnoughForFinal(this, hub)) {
+            enter(WindowState.OPEN);
+            touch();
+        }
+        if (merge.resumeIfDue(hub.now())) {
+            touch();
+        }
+        answer.poll(hub.now());
     }
 
-    /** @param workMillis about how long it took */
+    /** Whether it has a hold that ends with {@link Hold.Until#KNOWLEDGE}, of which no event tells. */
+    boolean awaitsKnowledge() {
+        return answer.isKeptBack() || state == WindowState.DEFERRED;
+    }
+
+    /** Takes what the {@link ShowPolicy} has said of its final answer. */
+    void onJudged(Optional<Hold> holdOnFinal) {
+        enter(WindowState.under(holdOnFinal));
+    }
+
+    /**
+     * Shows the result unless the {@link ShowPolicy} holds it. No open answer reaches a reader by another way.
+     *
+     * @param workMillis about how long it took
+     */
     void onEvaluated(
-            AnswerVersion result, WindowSites roll, Blur blur, LinkConditions links, long workMillis, Now now) {
-        endEvaluation(workMillis, now);
-        answer.offer(result, roll, blur, links, now);
+            AnswerVersion result,
+            WindowSites windowSites,
+            Blur blur,
+            LinkConditions links,
+            long workMillis,
+            HubKnowledge hub) {
+        holdOn(result, hub).ifPresentOrElse(hold -> onHeld(hold, workMillis, hub.now()), () -> {
+            endEvaluation(workMillis, hub.now());
+            answer.offer(result, windowSites, blur, links, hub.now());
+        });
     }
 
-    /** It was evaluated, but the result must not be shown, for that reason. */
-    void onKeptBack(String reason, long workMillis, Now now) {
-        endEvaluation(workMillis, now);
-        answer.keepBack(reason);
+    /** The result would be final, but is so large that it is stored step by step. It is not shown meanwhile. */
+    void onTooLargeToStoreAtOnce(AnswerVersion result, long workMillis, HubKnowledge hub) {
+        holdOn(result, hub)
+                .ifPresentOrElse(
+                        hold -> onHeld(hold, workMillis, hub.now()), () -> onAwaitingStore(workMillis, hub.now()));
     }
 
-    void onObjectionEnded(Now now) {
-        answer.serveLastAnswer(now);
-        touch();
+    /** Its evaluation has ended without an answer that readers may have. They wait only for a hold that can end at any moment. */
+    void onHeld(Hold hold, long workMillis, Now now) {
+        endEvaluation(workMillis, now);
+        switch (hold.until()) {
+            case KNOWLEDGE -> answer.keepBack(hold);
+            case REPORTS, RETURN, VOTE -> {
+                answer.serveLastAnswer(now);
+                refuseReaders(hold.asReply());
+            }
+            case FINAL -> {
+                answer.evict(now);
+                refuseReaders(hold.asReply());
+            }
+        }
+    }
+
+    /** The same for a window that could not be evaluated at all. */
+    void onHeld(Hold.Reason reason, Now now) {
+        onHeld(new Hold(reason), schedule.workMillis(), now);
     }
 
     /** Readers have the answer before the final one while that is claimed and stored. */
@@ -297,17 +355,10 @@ final class PendingAnswer {
         answer.serveLastAnswer(now);
     }
 
-    /** There is no answer that readers may have before the final one, for that reason. */
-    void onAnswerWithheld(String reason, Now now) {
-        endEvaluation(schedule.workMillis(), now);
-        answer.evict(now);
-        close(new AnswerReply.NotYet(reason));
-    }
-
     /** The window stays open. It is evaluated again after a pause, and the other hub may supply its final answer. */
     void onEvaluationFailed(Now now) {
         schedule.onFailed(now);
-        close(EVALUATION_FAILED);
+        refuseReaders(EVALUATION_FAILED);
     }
 
     /** Nothing that was learnt before the hub's pause may be shown, and the other hub is asked anew. */
@@ -337,14 +388,50 @@ final class PendingAnswer {
         touch();
     }
 
-    void closeWith(AnswerVersion finalAnswer) {
-        sharedPlan.wake();
-        answer.dismissReaders(after -> finalAnswer.asFinalAfter(after.orElse(null)));
+    /** Its final answer is stored and synced. It is read from there only if somebody waits for it. */
+    void onFinal(Supplier<Answer> stored) {
+        if (end(WindowState.FINAL) && (isFollowed() || answer.hasReaders())) {
+            AnswerVersion result = AnswerVersion.ofFinal(stored.get());
+            sharedPlan.publish(result);
+            answer.dismissReaders(after -> result.asFinalAfter(after.orElse(null)));
+        }
     }
 
-    void close(AnswerReply outcome) {
+    /** Neither the sites nor the other hub can supply it. The caller syncs that verdict, and then tells the readers. */
+    void giveUp() {
+        if (end(WindowState.GIVEN_UP)) {
+            sharedPlan.onGivenUp(window);
+        }
+    }
+
+    void drop(AnswerReply why) {
+        var _ = end(WindowState.DROPPED);
+        refuseReaders(why);
+    }
+
+    void refuseReaders(AnswerReply why) {
         sharedPlan.wake();
-        answer.dismissReaders(_ -> outcome);
+        answer.dismissReaders(_ -> why);
+    }
+
+    private void enter(WindowState next) {
+        sharedPlan.thread().check();
+        state = state.then(next);
+    }
+
+    /** Returns false if its life had ended before. */
+    private boolean end(WindowState last) {
+        boolean wasWaiting = state.isWaiting();
+        enter(last);
+        sharedPlan.onEnded(this);
+        return wasWaiting;
+    }
+
+    private Optional<Hold> holdOn(AnswerVersion result, HubKnowledge hub) {
+        mayLackReports = hub.absence().isAwaitingNews()
+                && result.asOf(hub.now()).answer().missing().stream()
+                        .anyMatch(site -> hub.sites().get(site).isSpeaking());
+        return ShowPolicy.holdOnOpenAnswer(this, hub);
     }
 
     private void endEvaluation(long workMillis, Now now) {

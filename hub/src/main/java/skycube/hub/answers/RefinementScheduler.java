@@ -5,11 +5,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.asks.SiteOrderBatcher;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
-import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteStanding;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.OrderMessage.Ask;
 
@@ -30,85 +30,87 @@ final class RefinementScheduler {
     /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
     private static final long OVERDUE_MILLIS = 30_000;
 
-    private final LinkState links;
+    private final SiteOrders orders;
     private final SyncedWindows ledger;
     private final FinalsCopier copier;
     private final SiteTotalsCopier totalsCopier;
-    private final CatchUpAnswerGate gate;
     private final WorkerPool workerPool;
 
     RefinementScheduler(
-            LinkState links,
+            SiteOrders orders,
             SyncedWindows ledger,
             FinalsCopier copier,
             SiteTotalsCopier totalsCopier,
-            CatchUpAnswerGate gate,
             WorkerPool workerPool) {
         this.workerPool = workerPool;
-        this.links = links;
+        this.orders = orders;
         this.ledger = ledger;
         this.copier = copier;
         this.totalsCopier = totalsCopier;
-        this.gate = gate;
     }
 
-    /** Returns whether it must be called again although nothing happens to the plan, since an ask or a copy has yet to go. */
-    boolean chase(SharedPlan sharedPlan, long time, Now now) {
+    /**
+     * When the plan must be visited again, even if nothing happens to it.
+     *
+     * @param isUnfinished whether an ask or a copy is due and has yet to go
+     * @param copyDueAt the elapsed time at which the next copy is due
+     */
+    record NextVisit(boolean isUnfinished, long copyDueAt) {}
+
+    NextVisit chase(SharedPlan sharedPlan, HubKnowledge hub) {
         var inWork = new HashMap<String, Integer>();
         boolean isUnfinished = false;
+        long nextCopyAt = Long.MAX_VALUE;
         for (PendingAnswer pending : sharedPlan.pendingAnswers().descendingMap().values()) {
-            var _ = workerPool.succeeds(pending.window(), () -> chase(pending, inWork, time, now));
-            isUnfinished = isUnfinished || isUnfinished(pending, time, now);
+            long copyDueAt = copyDueAt(pending, hub);
+            boolean isCopyDue = copyDueAt <= hub.now().elapsed();
+            nextCopyAt = isCopyDue ? nextCopyAt : Math.min(nextCopyAt, copyDueAt);
+            var _ = workerPool.succeeds(pending.window(), () -> chase(pending, isCopyDue, inWork, hub));
+            isUnfinished = isUnfinished || isUnfinished(pending, hub);
         }
-        return isUnfinished;
+        return new NextVisit(isUnfinished, nextCopyAt);
     }
 
-    private boolean isUnfinished(PendingAnswer pending, long time, Now now) {
-        return !pending.missedFrames().bySite(now).isEmpty()
-                || (links.peer().isUp() && copyDueAt(pending, time, now) <= now.elapsed())
-                || (maySendAsks(pending, time, now)
+    private static boolean isUnfinished(PendingAnswer pending, HubKnowledge hub) {
+        return !pending.missedFrames().bySite(hub.now()).isEmpty()
+                || (hub.isOtherHubUp() && copyDueAt(pending, hub) <= hub.now().elapsed())
+                || (maySendAsks(pending, hub)
                         && pending.asks().bySite().keySet().stream()
-                                .anyMatch(site -> links.sites().get(site).isSpeaking(now)));
+                                .anyMatch(site -> hub.sites().get(site).isSpeaking()));
     }
 
     /** The elapsed time from which the other hub should be asked for the final answer. */
-    private long copyDueAt(PendingAnswer pending, long time, Now now) {
-        boolean isAwaited = pending.inquiry().isAwaited() || gate.awaitsPeer(pending);
-        long overdueAt = now.elapsed() + pending.window().end() + OVERDUE_MILLIS + 1 - time;
+    private static long copyDueAt(PendingAnswer pending, HubKnowledge hub) {
+        boolean isAwaited = pending.inquiry().isAwaited()
+                || ShowPolicy.mayHaveMissedFinal(pending, hub)
+                || (pending.answer().isKeptBack() && ShowPolicy.mayHaveFinalOfLostRecords(pending, hub));
+        long overdueAt = hub.now().elapsed() + pending.window().end() + OVERDUE_MILLIS + 1 - hub.time();
         return Math.max(pending.inquiry().askAt(), isAwaited ? Now.LONG_AGO : overdueAt);
     }
 
-    private static boolean maySendAsks(PendingAnswer pending, long time, Now now) {
-        return time >= pending.window().end() || pending.missedFrames().isSharpened(now);
+    private static boolean maySendAsks(PendingAnswer pending, HubKnowledge hub) {
+        return hub.time() >= pending.window().end() || pending.missedFrames().isSharpened(hub.now());
     }
 
     /** @param inWork by site, about how many of the plan's windows it has been asked so far */
-    private void chase(PendingAnswer pending, Map<String, Integer> inWork, long time, Now now) {
+    private void chase(PendingAnswer pending, boolean isCopyDue, Map<String, Integer> inWork, HubKnowledge hub) {
         SharedPlan sharedPlan = pending.sharedPlan();
-        boolean overdue = time - pending.window().end() > OVERDUE_MILLIS;
-        long copyDueAt = copyDueAt(pending, time, now);
-        if (copyDueAt > now.elapsed()) {
-            sharedPlan.wakeAt(copyDueAt);
-        } else if (copier.begin(sharedPlan, pending.window(), urgencyOf(pending), now)) {
-            pending.inquiry().onTried(now);
+        boolean overdue = hub.time() - pending.window().end() > OVERDUE_MILLIS;
+        if (isCopyDue && copier.begin(sharedPlan, pending.window(), urgencyOf(pending), hub.now())) {
+            pending.inquiry().onTried(hub.now());
         }
-        makeUpForLacks(pending, now);
-        if (!maySendAsks(pending, time, now) || copier.isCopying(sharedPlan, pending.window())) {
+        makeUpForLacks(pending, hub);
+        if (!maySendAsks(pending, hub) || copier.isCopying(sharedPlan, pending.window())) {
             return;
         }
 
         pending.asks().bySite().forEach((site, want) -> {
-            SiteReceiver receiver = links.sites().get(site);
-            if (receiver.isSpeaking(now)
+            SiteStanding standing = hub.sites().get(site);
+            if (standing.isSpeaking()
                     && (want.ask.restart() || want.ask.hasItems())
-                    && isWorthAsking(receiver, want.ask)
+                    && isWorthAsking(standing, want.ask)
                     && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
-                send(
-                        receiver,
-                        pending,
-                        want,
-                        overdue && !pending.inquiry().wasTried() && links.peer().isUp(),
-                        now);
+                send(standing, pending, want, overdue && !pending.inquiry().wasTried() && hub.isOtherHubUp(), hub);
             }
         });
     }
@@ -121,16 +123,18 @@ final class RefinementScheduler {
      * Gets what a reader waits for from frames that this hub has missed. The other hub supplies it, or else the sites
      * must send all.
      */
-    private void makeUpForLacks(PendingAnswer pending, Now now) {
-        pending.missedFrames().bySite(now).entrySet().removeIf(lack -> {
-            SiteReceiver receiver = links.sites().get(lack.getKey());
-            SiteTotals siteTotals = siteTotalsOf(receiver, pending.windowId());
+    private void makeUpForLacks(PendingAnswer pending, HubKnowledge hub) {
+        pending.missedFrames().bySite(hub.now()).entrySet().removeIf(lack -> {
+            SiteStanding standing = hub.sites().get(lack.getKey());
+            SiteTotals siteTotals = siteTotalsOf(standing, pending.windowId());
             if (siteTotals != null
-                    && lack.getValue().stream().allMatch(source -> siteTotals.getsTo(source, receiver.chain()))) {
+                    && lack.getValue().stream()
+                            .allMatch(source ->
+                                    siteTotals.getsTo(source, standing.chain().id()))) {
                 return true;
             }
-            if (siteTotals == null || !totalsCopier.fetch(pending.windowId(), lack.getKey(), now)) {
-                pending.sharpen(now);
+            if (siteTotals == null || !totalsCopier.fetch(pending.windowId(), lack.getKey(), hub.now())) {
+                pending.sharpen(hub.now());
             }
             return false;
         });
@@ -140,46 +144,54 @@ final class RefinementScheduler {
      * A site is asked to load a window only if it has sealed it and is not about to report it anyway. Nor may it have
      * just done so: the ask dates from the last evaluation, and would make the site send the whole window again.
      */
-    private boolean isWorthAsking(SiteReceiver receiver, Ask ask) {
+    private boolean isWorthAsking(SiteStanding standing, Ask ask) {
         return !ask.restart()
-                || (receiver.progress().sealedBefore() >= ask.window().end()
-                        && !ledger.isFollowed(receiver.site().name(), receiver.chain(), windowIdOf(ask))
-                        && !hasSeal(receiver, windowIdOf(ask)));
+                || (standing.progress().sealedBefore() >= ask.window().end()
+                        && !ledger.isFollowed(standing.name(), standing.chain().id(), windowIdOf(ask))
+                        && !hasSeal(standing, windowIdOf(ask)));
     }
 
     /** A seal that has just come is in memory. The disk has thousands of windows for a site that was long away. */
-    private boolean hasSeal(SiteReceiver receiver, WindowId windowId) {
-        SiteTotals siteTotals = ledger.isInMemory(windowId) ? siteTotalsOf(receiver, windowId) : null;
-        return siteTotals != null && siteTotals.isComplete() && siteTotals.follows(receiver.chain());
+    private boolean hasSeal(SiteStanding standing, WindowId windowId) {
+        SiteTotals siteTotals = ledger.isInMemory(windowId) ? siteTotalsOf(standing, windowId) : null;
+        return siteTotals != null
+                && siteTotals.isComplete()
+                && siteTotals.follows(standing.chain().id());
     }
 
     private static WindowId windowIdOf(Ask ask) {
         return new WindowId(ask.view(), ask.window());
     }
 
-    private @Nullable SiteTotals siteTotalsOf(SiteReceiver receiver, WindowId id) {
-        return ledger.snapshotOf(id).siteTotals(receiver.site().name());
+    private @Nullable SiteTotals siteTotalsOf(SiteStanding standing, WindowId id) {
+        return ledger.snapshotOf(id).siteTotals(standing.name());
     }
 
     /** Whether this hub wants what the other has no reason to ask for: more for a reader, or what it missed while away. */
-    private boolean isOwnNeed(PendingAnswer pending, Now now) {
-        return pending.missedFrames().isSharpened(now)
-                || (gate.awaitsReports(pending) && pending.inquiry().wasDenied());
+    private static boolean isOwnNeed(PendingAnswer pending, HubKnowledge hub) {
+        return pending.missedFrames().isSharpened(hub.now())
+                || (ShowPolicy.mayHaveMissedReports(pending, hub)
+                        && pending.inquiry().wasDenied());
     }
 
     private void send(
-            SiteReceiver receiver, PendingAnswer pending, SiteAsks.TimedAsk want, boolean mayBeCopied, Now now) {
-        long waited = now.since(Math.max(want.since, receiver.chainBeganAt()));
+            SiteStanding standing,
+            PendingAnswer pending,
+            SiteAsks.TimedAsk want,
+            boolean mayBeCopied,
+            HubKnowledge hub) {
+        long waited = hub.now().since(Math.max(want.since, standing.chain().beganAt()));
         boolean waits = mayBeCopied
-                ? waited < 2 * PATIENCE_MILLIS && !receiver.leads()
-                : !receiver.leads() && !isOwnNeed(pending, now) && waited < PATIENCE_MILLIS;
-        if (waits || now.since(want.sentAt) < REPEAT_MILLIS) {
+                ? waited < 2 * PATIENCE_MILLIS && !standing.leads()
+                : !standing.leads() && !isOwnNeed(pending, hub) && waited < PATIENCE_MILLIS;
+        if (waits || hub.now().since(want.sentAt) < REPEAT_MILLIS) {
             return;
         }
         Ask ask = want.ask;
-        SiteTotals siteTotals = ask.restart() ? null : siteTotalsOf(receiver, windowIdOf(ask));
-        boolean canGoOn = siteTotals != null && siteTotals.follows(receiver.chain());
-        receiver.orders().ask(ask.withRestart(!canGoOn), now);
-        want.sentAt = now.elapsed();
+        SiteTotals siteTotals = ask.restart() ? null : siteTotalsOf(standing, windowIdOf(ask));
+        boolean canGoOn =
+                siteTotals != null && siteTotals.follows(standing.chain().id());
+        orders.to(standing.name()).ask(ask.withRestart(!canGoOn), hub.now());
+        want.sentAt = hub.now().elapsed();
     }
 }

@@ -2,6 +2,7 @@ package skycube.hub.answers;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,12 +51,14 @@ final class SharedPlan {
     private final ViewShape shape;
     private final boolean groupsByLocation;
     private final Optional<PaneCache> panes;
-    private final DueQueue<SharedPlan> agenda;
+    private final DueQueue<SharedPlan> dueQueue;
     private final SiteSelection.Pool selections;
 
     private final List<LiveQueryState> queries = new ArrayList<>();
     private final Set<LiveQueryState> followed = new LinkedHashSet<>();
     private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
+    private final NavigableMap<Span, PendingAnswer> readOnlyPendingAnswers =
+            Collections.unmodifiableNavigableMap(pendingAnswers);
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
@@ -88,8 +91,8 @@ final class SharedPlan {
             Optional<WindowSeries> byPanes,
             Fleet fleet,
             SiteSelection.Pool selections,
-            DueQueue<SharedPlan> agenda) {
-        this.agenda = agenda;
+            DueQueue<SharedPlan> dueQueue) {
+        this.dueQueue = dueQueue;
         panes = byPanes.map(series -> new PaneCache(plan, series.length()));
         ownView = plan.view().id();
         viewText = plan.view().canonical();
@@ -237,14 +240,6 @@ final class SharedPlan {
         return site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start()));
     }
 
-    /** The names of the sites whose records the window's answer waits for. */
-    List<String> sitesCountedIn(Span window) {
-        return sitesIn(window).stream()
-                .filter(site -> site.countsIn(window))
-                .map(FleetSite::name)
-                .toList();
-    }
-
     private List<String> writtenOffIn(Span window) {
         return selection.changed().stream()
                 .filter(site -> covers(site, window) && site.existsIn(window) && site.isWrittenOffIn(window))
@@ -338,8 +333,18 @@ final class SharedPlan {
         wake();
     }
 
+    /** A window enters by {@link #open}, and leaves when its life ends. */
     NavigableMap<Span, PendingAnswer> pendingAnswers() {
-        return pendingAnswers;
+        return readOnlyPendingAnswers;
+    }
+
+    PendingAnswer open(Span window) {
+        return pendingAnswers.computeIfAbsent(window, _ -> new PendingAnswer(this, window));
+    }
+
+    void onEnded(PendingAnswer pending) {
+        pendingAnswers.remove(pending.window(), pending);
+        wake();
     }
 
     /**
@@ -445,8 +450,7 @@ final class SharedPlan {
         nextStart = Long.MIN_VALUE;
         for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
             if (pending.window().start() > time) {
-                pendingAnswers.remove(pending.window());
-                pending.close(new AnswerReply.NotYet("that window has not begun here"));
+                pending.drop(new AnswerReply.NotYet("that window has not begun here"));
             }
         }
     }
@@ -464,19 +468,21 @@ final class SharedPlan {
                 .allMatch(query -> query.isTooOldToRecover(window, time));
     }
 
-    /** Neither the sites nor the other hub can supply that window. */
-    void giveUp(Span window) {
-        pendingAnswers.remove(window);
+    void onGivenUp(Span window) {
         queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.giveUp(window));
     }
 
     /** Has the {@link AnswerScheduler} visit it in the next round. */
     void wake() {
-        agenda.wake(this);
+        dueQueue.wake(this);
+    }
+
+    HubThread thread() {
+        return dueQueue.thread();
     }
 
     void wakeAt(long elapsed) {
-        agenda.wakeAt(this, elapsed);
+        dueQueue.wakeAt(this, elapsed);
     }
 
     boolean isFollowed(Span window) {
@@ -501,6 +507,14 @@ final class SharedPlan {
         queries.stream()
                 .filter(query -> query.windows().has(window))
                 .forEach(query -> query.answerCache().remove(window.start()));
+    }
+
+    /** The other hub has supplied that window's final answer, or has said that it has none. */
+    void onCopyEnded(Span window, boolean isCopied) {
+        wake();
+        if (isCopied) {
+            queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.onCopied(window));
+        }
     }
 
     void onFinal(Span window) {

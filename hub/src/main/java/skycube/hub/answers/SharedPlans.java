@@ -69,14 +69,14 @@ public final class SharedPlans implements KnownViews {
     private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
-    private final DueQueue<SharedPlan> agenda;
+    private final DueQueue<SharedPlan> dueQueue;
     private Fleet fleet;
     private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
     private BiConsumer<LiveQueryState, View> onNewFingerprint = (_, _) -> {};
 
     SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
-        agenda = new DueQueue<>(thread);
+        dueQueue = new DueQueue<>(thread);
         this.siteNumbers = siteNumbers;
         selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;
@@ -97,12 +97,12 @@ public final class SharedPlans implements KnownViews {
         return queries.values();
     }
 
-    DueQueue<SharedPlan> agenda() {
-        return agenda;
+    DueQueue<SharedPlan> dueQueue() {
+        return dueQueue;
     }
 
     void wakeAll() {
-        all().forEach(agenda::wake);
+        all().forEach(dueQueue::wake);
     }
 
     /** See {@link LiveQueryState#onFinalsExpired}. */
@@ -359,8 +359,8 @@ public final class SharedPlans implements KnownViews {
             return;
         }
         Optional<WindowSeries> panes = SlidingPanePolicy.of(definition, plan);
-        SharedPlan sharedPlan =
-                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, agenda));
+        SharedPlan sharedPlan = byPlan.computeIfAbsent(
+                plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, dueQueue));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }
@@ -447,8 +447,7 @@ public final class SharedPlans implements KnownViews {
         sharedPlan.queries().remove(query);
         for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
-                sharedPlan.pendingAnswers().remove(pending.window());
-                pending.close(new AnswerReply.NotFound("the query has been deleted"));
+                pending.drop(new AnswerReply.NotFound("the query has been deleted"));
             }
         }
         if (sharedPlan.queries().isEmpty()) {

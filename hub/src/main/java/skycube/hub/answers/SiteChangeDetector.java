@@ -4,8 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import skycube.cube.Now;
-import skycube.hub.links.SiteReceiver;
-import skycube.hub.links.SiteReceiverRegistry;
+import skycube.hub.links.SiteStanding;
 import skycube.hub.model.SiteNumbers;
 import skycube.wire.FrameChainId;
 
@@ -19,14 +18,13 @@ final class SiteChangeDetector {
             boolean hasFreshNews,
             boolean hasSilentProducers) {}
 
-    private final SiteReceiverRegistry sites;
     private final SiteNumbers numbers;
     private final Map<String, State> states = new HashMap<>();
     private final BitSet speaking = new BitSet();
     private long changedAt = Now.LONG_AGO;
 
-    SiteChangeDetector(SiteReceiverRegistry sites, SiteNumbers numbers) {
-        this.sites = sites;
+    SiteChangeDetector(SiteNumbers numbers) {
+
         this.numbers = numbers;
     }
 
@@ -41,21 +39,21 @@ final class SiteChangeDetector {
     }
 
     /** Returns the sites that have changed since the last call. */
-    BitSet take(Now now) {
+    BitSet take(HubKnowledge hub) {
         var changed = new BitSet();
-        for (SiteReceiver site : sites.active()) {
+        for (SiteStanding site : hub.sites().active()) {
             var state = new State(
-                    site.chain(),
-                    site.isReachable(now),
-                    site.isSpeaking(now),
+                    site.chain().id(),
+                    site.isReachable(),
+                    site.isSpeaking(),
                     site.leads(),
-                    site.recency().hasFreshNews(),
+                    site.contact().hasFreshNews(),
                     site.progress().silentProducers() > 0);
-            if (!state.equals(states.get(site.site().name()))) {
-                states.put(site.site().name(), state);
-                changed.set(numbers.of(site.site().name()));
-                speaking.set(numbers.of(site.site().name()), state.isSpeaking);
-                changedAt = now.elapsed();
+            if (!state.equals(states.get(site.name()))) {
+                states.put(site.name(), state);
+                changed.set(numbers.of(site.name()));
+                speaking.set(numbers.of(site.name()), state.isSpeaking);
+                changedAt = hub.now().elapsed();
             }
         }
         return changed;

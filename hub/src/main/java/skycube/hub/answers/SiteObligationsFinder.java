@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.links.BacklogForecast;
 import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteStanding;
+import skycube.hub.links.SiteStandings;
 import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteNumbers;
 import skycube.wire.ClusterLayout;
@@ -55,8 +56,7 @@ final class SiteObligationsFinder {
 
     /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */
     Predicate<FleetSite> retiredSites(long time) {
-        boolean areAllInService = links.sites().all().stream()
-                .allMatch(receiver -> receiver.site().isInServiceAt(time));
+        boolean areAllInService = links.sites().fleet().sites().stream().allMatch(site -> site.isInServiceAt(time));
         BitSet waitedFor =
                 areAllInService ? new BitSet() : sharedPlans.unfinishedWindows().waitedFor();
         return site -> time < site.since()
@@ -66,24 +66,25 @@ final class SiteObligationsFinder {
     }
 
     /** Looks at each query and window once, and returns what they need of any site. Use it at once. */
-    Function<SiteReceiver, SiteObligations> survey(long time, Now now) {
-        Function<String, BacklogForecast.Debt> debts = debts(time, now);
-        Function<String, List<String>> awaited = awaited(time, now);
+    Function<FleetSite, SiteObligations> survey(long time, Now now) {
+        SiteStandings sites = links.standings(now);
+        Function<String, BacklogForecast.Debt> debts = debts(time, sites);
+        Function<String, List<String>> awaited = awaited(time, sites);
         Predicate<FleetSite> isRetired = retiredSites(time);
         boolean hasAllQueries = links.hasAllQueries(now);
-        return receiver -> {
-            String site = receiver.site().name();
-            boolean keepsRecords = !receiver.isReachable(now) || !hasAllQueries;
+        return member -> {
+            String site = member.name();
+            boolean keepsRecords = !sites.get(site).isReachable() || !hasAllQueries;
             return new SiteObligations(
                     debts.apply(site),
                     new RetentionHold(neededFrom(site), awaited.apply(site), keepsRecords),
-                    isRetired.test(receiver.site()));
+                    isRetired.test(member));
         };
     }
 
     /** By site, the absent sites and hub for which it keeps something. */
-    private Function<String, List<String>> awaited(long time, Now now) {
-        BitSet absent = setOf(links.sites().active().stream().filter(site -> !site.isReachable(now)));
+    private Function<String, List<String>> awaited(long time, SiteStandings sites) {
+        BitSet absent = setOf(sites.active().stream().filter(site -> !site.isReachable()));
         Map<Integer, BitSet> awaited =
                 absent.isEmpty() ? Map.of() : sharedPlans.unfinishedWindows().awaitedWithEach(absent, time);
         var namesBySet = new HashMap<BitSet, List<String>>();
@@ -95,11 +96,11 @@ final class SiteObligationsFinder {
                         .toList());
     }
 
-    private Function<String, BacklogForecast.Debt> debts(long time, Now now) {
+    private Function<String, BacklogForecast.Debt> debts(long time, SiteStandings sites) {
         List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
         var owed = new OverdueWindowCounter(
                 all.stream().filter(pending -> pending.window().end() <= time).toList(),
-                end -> setOf(links.sites().all().stream().filter(site -> isDue(site, time - end, now))));
+                end -> setOf(sites.all().stream().filter(site -> isDue(site, time - end))));
         List<PendingAnswer> toMerge =
                 all.stream().filter(pending -> pending.merge().groups() > 0).toList();
         return site -> new BacklogForecast.Debt(
@@ -110,12 +111,12 @@ final class SiteObligationsFinder {
     }
 
     /** A healthy site always has some windows that have just ended, and it does not owe those yet. */
-    private boolean isDue(SiteReceiver site, long millisSinceEnd, Now now) {
-        long lateness = latenessMillis.getOrDefault(site.site().name(), ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
-        return !site.isReachable(now) || millisSinceEnd > lateness + FINAL_WITHIN_MILLIS;
+    private boolean isDue(SiteStanding site, long millisSinceEnd) {
+        long lateness = latenessMillis.getOrDefault(site.name(), ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
+        return !site.isReachable() || millisSinceEnd > lateness + FINAL_WITHIN_MILLIS;
     }
 
-    private BitSet setOf(Stream<SiteReceiver> sites) {
-        return numbers.setOf(sites.map(receiver -> receiver.site().name()));
+    private BitSet setOf(Stream<SiteStanding> sites) {
+        return numbers.setOf(sites.map(SiteStanding::name));
     }
 }

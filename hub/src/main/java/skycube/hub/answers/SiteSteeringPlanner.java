@@ -9,10 +9,11 @@ import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.PercentileBandPlanner;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SyncedWindows;
-import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
+import skycube.hub.links.SiteStanding;
+import skycube.hub.links.SiteStandings;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Ask;
@@ -39,36 +40,35 @@ final class SiteSteeringPlanner {
             Map<String, Ask> asks) {}
 
     private final SyncedWindows ledger;
-    private final LinkState links;
+    private final SiteOrders orders;
     private final WorkerPool workerPool;
     /** When a site that takes this hub's orders was last found to have none, as in a new chain. */
     private long newestChainAt = Now.LONG_AGO;
 
     private List<String> withBacklog = List.of();
     private long allHeardSince = Now.LONG_AGO;
-    private long clusterTime;
 
-    SiteSteeringPlanner(SyncedWindows ledger, LinkState links, WorkerPool workerPool) {
+    SiteSteeringPlanner(SyncedWindows ledger, SiteOrders orders, WorkerPool workerPool) {
         this.ledger = ledger;
-        this.links = links;
+        this.orders = orders;
         this.workerPool = workerPool;
     }
 
     /** Comes before each round of advice. */
-    void noteSites(Now now) {
-        clusterTime = links.sites().time().now(now);
-        withBacklog = links.sites().all().stream()
+    void noteSites(HubKnowledge hub) {
+        Now now = hub.now();
+        withBacklog = hub.sites().all().stream()
                 .filter(site -> site.progress().backlogKilobytes() > 0)
-                .map(site -> site.site().name())
+                .map(SiteStanding::name)
                 .toList();
-        allHeardSince = links.sites().active().stream()
-                .filter(site -> site.isReachable(now))
-                .mapToLong(site -> now.since(site.reroutedAt()) < FreshnessBudget.LIMIT_MILLIS
+        allHeardSince = hub.sites().active().stream()
+                .filter(SiteStanding::isReachable)
+                .mapToLong(site -> now.since(site.chain().reroutedAt()) < FreshnessBudget.LIMIT_MILLIS
                         ? Now.LONG_AGO
-                        : now.elapsed() - site.recency().silentMillis(now))
+                        : now.elapsed() - site.contact().silentMillis())
                 .reduce(now.elapsed(), Math::min);
-        for (SiteReceiver receiver : links.sites().active()) {
-            newestChainAt = receiver.leads() && receiver.orders().takeIsNew() ? now.elapsed() : newestChainAt;
+        for (SiteStanding site : hub.sites().active()) {
+            newestChainAt = site.leads() && orders.to(site.name()).takeIsNew() ? now.elapsed() : newestChainAt;
         }
     }
 
@@ -77,10 +77,11 @@ final class SiteSteeringPlanner {
      *
      * @param mergeAsks by site; present if only a merge on disk can make the answer final
      */
-    Advice advise(EvaluationResult one, Optional<Map<String, Ask>> mergeAsks, Now now) {
+    Advice advise(EvaluationResult one, Optional<Map<String, Ask>> mergeAsks, HubKnowledge hub) {
         PendingAnswer pending = one.pending();
         boolean overflows = pending.sharedPlan().plan().listsAll() && mergeAsks.isPresent();
-        Haste haste = hasteOf(one, now);
+        Now now = hub.now();
+        Haste haste = hasteOf(one, hub);
         return new Advice(
                 one,
                 pending.answer().inSuccession(one.conclusion().shown()),
@@ -95,45 +96,46 @@ final class SiteSteeringPlanner {
     }
 
     /** Passes the wishes on to the sites that take this hub's orders. */
-    void steer(List<Advice> advice, Now now) {
-        long time = links.sites().time().now(now);
-        advice.forEach(
-                one -> one.on.evaluation().bands(time, newestChainAt, now).forEach(this::tell));
+    void steer(List<Advice> advice, HubKnowledge hub) {
+        Now now = hub.now();
+        advice.forEach(one ->
+                one.on.evaluation().bands(hub.time(), newestChainAt, now).forEach(order -> tell(order, hub.sites())));
         List<Advice> news = advice.stream().filter(one -> !one.wishes.isEmpty()).toList();
         workerPool.forEach(
-                links.sites().active().stream().filter(SiteReceiver::leads).toList(), receiver -> {
+                hub.sites().active().stream().filter(SiteStanding::leads).toList(), site -> {
                     for (Advice one : news) {
-                        if (one.wishes.get(receiver.site().name()) instanceof OpenWindowSteering.Wish wish) {
-                            receiver.orders().steer(wish, now);
+                        if (one.wishes.get(site.name()) instanceof OpenWindowSteering.Wish wish) {
+                            orders.to(site.name()).steer(wish, now);
                         }
                     }
                 });
     }
 
     /** How much the sites' replies would sharpen the answer. */
-    Blur blurOf(Advice advice, Now now) {
+    Blur blurOf(Advice advice, HubKnowledge hub) {
         EvaluationResult one = advice.on;
         Blur blur = advice.haste == Haste.LOWER_CAPS
                 ? Blur.WIDE
-                : one.conclusion().focus().blur();
+                : one.conclusion().deciding().blur();
         boolean losesExactness = one.pending().answer().wasExact()
                 && one.evaluation().isPressed()
                 && !one.conclusion().shown().answer().exact();
-        if (losesExactness && one.pending().sharedPlan().plan().listsAll() && areFirstNamesCrossing(one, now)) {
+        if (losesExactness && one.pending().sharedPlan().plan().listsAll() && areFirstNamesCrossing(one, hub)) {
             return Blur.WIDE;
         }
         if (blur == Blur.NONE && losesExactness) {
             // A new chain sends its windows again, which presses a link for a moment however much room it has.
-            blur = hasNewChain(one.pending(), now) ? Blur.WIDE : Blur.SLIGHT;
+            blur = hasNewChain(one.pending(), hub) ? Blur.WIDE : Blur.SLIGHT;
         }
-        return blur == Blur.WIDE && !isWorthLongHold(one, now) ? Blur.SLIGHT : blur;
+        return blur == Blur.WIDE && !isWorthLongHold(one, hub) ? Blur.SLIGHT : blur;
     }
 
     /** It is not if a site cannot reply, or if the hold must end before narrow bounds are promised. */
-    private boolean isWorthLongHold(EvaluationResult one, Now now) {
-        long millisToPromise = one.pending().window().start() + PROMISED_FROM_MILLIS - clusterTime;
-        return !one.roll().hasSilentCaps()
-                && (millisToPromise <= 0 || one.pending().answer().canBeHeldUntil(now.elapsed() + millisToPromise));
+    private static boolean isWorthLongHold(EvaluationResult one, HubKnowledge hub) {
+        long millisToPromise = one.pending().window().start() + PROMISED_FROM_MILLIS - hub.time();
+        return !one.windowSites().hasSilentCaps()
+                && (millisToPromise <= 0
+                        || one.pending().answer().canBeHeldUntil(hub.now().elapsed() + millisToPromise));
     }
 
     LinkConditions conditionsOf(EvaluationResult one) {
@@ -145,23 +147,23 @@ final class SiteSteeringPlanner {
     }
 
     /** The other hub may have no reader, and then does not see that a band was missed. */
-    private void tell(PercentileBandPlanner.Order order) {
+    private void tell(PercentileBandPlanner.Order order, SiteStandings standings) {
         order.panel().stream()
-                .map(site -> links.sites().get(site.site()))
-                .filter(receiver -> order.isMissed() || receiver.leads())
-                .forEach(receiver -> receiver.orders().add(order.detail()));
+                .map(site -> standings.get(site.site()))
+                .filter(site -> order.isMissed() || site.leads())
+                .forEach(site -> orders.to(site.name()).add(order.detail()));
     }
 
-    private Haste hasteOf(EvaluationResult one, Now now) {
+    private Haste hasteOf(EvaluationResult one, HubKnowledge hub) {
         PendingAnswer pending = one.pending();
         boolean lacksNames = one.evaluation().lacksOnlyNames(one.conclusion());
         if (hasBacklog(pending)) {
-            return lacksNames && pending.answer().isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
+            return lacksNames && pending.answer().isRunningOut(hub.now()) ? Haste.MAKE_WAY : Haste.NONE;
         }
-        if (isOwedUse(pending, clusterTime) && one.evaluation().mayLackRows(one.conclusion())) {
+        if (isOwedUse(pending, hub.time()) && one.evaluation().mayLackRows(one.conclusion())) {
             return Haste.LOWER_CAPS;
         }
-        return (lacksNames || pending.haste() == Haste.SEND_AHEAD) && areLeadersChanging(pending, now)
+        return (lacksNames || pending.haste() == Haste.SEND_AHEAD) && areLeadersChanging(pending, hub)
                 ? Haste.SEND_AHEAD
                 : Haste.NONE;
     }
@@ -173,21 +175,28 @@ final class SiteSteeringPlanner {
                 && !ledger.full().contains(pending.windowId());
     }
 
-    private boolean hasNewChain(PendingAnswer pending, Now now) {
+    private static boolean hasNewChain(PendingAnswer pending, HubKnowledge hub) {
         return pending.sharedPlan().sitesIn(pending.window()).stream()
-                .anyMatch(site -> now.since(links.sites().get(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
+                .anyMatch(site ->
+                        hub.now().since(hub.sites().get(site.name()).chain().beganAt()) < NEW_CHAIN_MILLIS);
     }
 
-    private boolean areFirstNamesCrossing(EvaluationResult one, Now now) {
-        return one.roll().contributions().stream()
+    private static boolean areFirstNamesCrossing(EvaluationResult one, HubKnowledge hub) {
+        return one.windowSites().contributions().stream()
                 .filter(SiteContribution::isPressed)
-                .allMatch(site -> now.since(links.sites().get(site.site()).firstGroupsAt()) < FIRST_NAMES_MILLIS);
+                .allMatch(site ->
+                        hub.now().since(hub.sites().get(site.site()).chain().firstGroupsAt()) < FIRST_NAMES_MILLIS);
     }
 
     /** One election is short enough to hold an answer through. */
-    private boolean areLeadersChanging(PendingAnswer pending, Now now) {
+    private static boolean areLeadersChanging(PendingAnswer pending, HubKnowledge hub) {
         return pending.sharedPlan().sitesIn(pending.window()).stream()
-                        .filter(site -> now.since(links.sites().get(site.name()).leaderChangedAt()) < NEW_CHAIN_MILLIS)
+                        .filter(site -> hub.now()
+                                        .since(hub.sites()
+                                                .get(site.name())
+                                                .chain()
+                                                .leaderChangedAt())
+                                < NEW_CHAIN_MILLIS)
                         .count()
                 > 1;
     }

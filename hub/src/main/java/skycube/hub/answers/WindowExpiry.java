@@ -3,12 +3,11 @@ package skycube.hub.answers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.AnswerReply;
-import skycube.wire.Fleet;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
@@ -39,18 +38,15 @@ final class WindowExpiry {
     private final SharedPlans sharedPlans;
     private final FinalAnswerStore finals;
     private final LinkState links;
-    private final ChangedWindowPolicy changed;
-    private final BooleanSupplier isSureOfFleet;
-    private List<Fleet> undecided = List.of();
+    private final Supplier<HubKnowledge.FleetView> fleetView;
 
     WindowExpiry(
             SharedPlans sharedPlans,
             FinalAnswerStore finals,
             LinkState links,
-            ChangedWindowPolicy changed,
-            BooleanSupplier isSureOfFleet) {
-        this.isSureOfFleet = isSureOfFleet;
-        this.changed = changed;
+            Supplier<HubKnowledge.FleetView> fleetView) {
+        this.fleetView = fleetView;
+
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.links = links;
@@ -61,21 +57,11 @@ final class WindowExpiry {
      * for that.
      */
     boolean knowsRetention() {
-        return isSureOfFleet.getAsBoolean()
-                && undecided.stream()
-                        .allMatch(next ->
-                                next.finalsMillis() <= links.sites().fleet().finalsMillis())
-                && (links.hasPeersCatalog()
-                        || links.sites().active().stream()
-                                .map(receiver -> receiver.site().name())
-                                .filter(links.sites()::isVoter)
-                                .allMatch(site ->
-                                        links.membership().finalsHeldAfter(site).isEmpty()));
-    }
-
-    /** Sets the versions of the fleet that may have been decided without this hub hearing of it. */
-    void setUndecided(List<Fleet> versions) {
-        undecided = versions;
+        HubKnowledge.FleetView fleet = fleetView.get();
+        return fleet.isSure()
+                && fleet.alternatives().stream()
+                        .allMatch(next -> next.finalsMillis() <= fleet.present().finalsMillis())
+                && (links.hasPeersCatalog() || !links.membership().isAnyVoterDisputed());
     }
 
     /** Empty if the query has that window, or still owes it. */
@@ -110,11 +96,11 @@ final class WindowExpiry {
      *
      * @param beforeVerdicts runs if there are any, so what it writes outlasts every crash that a verdict does
      */
-    void giveUpLost(List<SharedPlan> plans, Runnable beforeVerdicts) {
-        boolean isOnlyHub = links.peer().name().isEmpty();
+    void giveUpLost(List<SharedPlan> plans, HubKnowledge hub, Runnable beforeVerdicts) {
+        boolean isOnlyHub = hub.otherHub() == HubKnowledge.OtherHub.NONE;
         List<PendingAnswer> lost = plans.stream()
                 .flatMap(plan -> plan.pendingAnswers().values().stream())
-                .filter(pending -> (changed.isLost(pending) && isOwedByStandingQuery(pending))
+                .filter(pending -> (hub.changes().isLost(pending) && isOwedByStandingQuery(pending))
                         || (pending.inquiry().isExpiredAtSite()
                                 && (isOnlyHub || pending.inquiry().isLost())))
                 .toList();
@@ -130,8 +116,8 @@ final class WindowExpiry {
      */
     void noteEarlierDeletions(long finalsMillis, Now now) {
         if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
-            long silentMillis = links.sites().all().stream()
-                    .mapToLong(receiver -> receiver.recency().silentMillis(now))
+            long silentMillis = links.standings(now).all().stream()
+                    .mapToLong(site -> site.contact().silentMillis())
                     .min()
                     .orElse(0);
             long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);
@@ -140,8 +126,8 @@ final class WindowExpiry {
     }
 
     /** Deletes some of the finals that have outlived that retention. */
-    void tidy(long finalsMillis, long time, Now now) {
-        sharedPlans.all().forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, time, now), tooOld(sharedPlan)));
+    void tidy(long finalsMillis, HubKnowledge hub) {
+        sharedPlans.all().forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, hub), tooOld(sharedPlan)));
         // A window that is still owed has had no final to delete, and a longer retention may yet save it.
         links.sites().time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
         // Only what is noted as expired may go, or a longer retention would have it made again.
@@ -171,13 +157,12 @@ final class WindowExpiry {
      * A hub that lost its disk can get a stopped site's windows only from the other hub. One that expires there first would
      * stay open for ever, and keep every other site from deleting its records. Suspended windows would pile up too.
      */
-    private List<PendingAnswer> unrecoverable(SharedPlan sharedPlan, long time, Now now) {
+    private List<PendingAnswer> unrecoverable(SharedPlan sharedPlan, HubKnowledge hub) {
         return sharedPlan.pendingAnswers().values().stream()
                 .takeWhile(pending -> pending.window().end() <= sealed() - sharedPlan.finalsMillis())
                 .filter(pending -> pending.suspension().isPresent()
                         ? sharedPlan.hasExpired(pending.window(), sealed())
-                        : hasStoppedSite(pending, time, now)
-                                && sharedPlan.isTooOldToRecover(pending.window(), sealed()))
+                        : hasStoppedSite(pending, hub) && sharedPlan.isTooOldToRecover(pending.window(), sealed()))
                 .toList();
     }
 
@@ -189,17 +174,17 @@ final class WindowExpiry {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private boolean hasStoppedSite(PendingAnswer pending, long time, Now now) {
+    private static boolean hasStoppedSite(PendingAnswer pending, HubKnowledge hub) {
         return pending.sharedPlan().sitesIn(pending.window()).stream()
-                .filter(site -> site.countsIn(pending.window()) && !site.isInServiceAt(time))
-                .anyMatch(site -> !links.sites().get(site.name()).isReachable(now));
+                .filter(site -> site.countsIn(pending.window()) && !site.isInServiceAt(hub.time()))
+                .anyMatch(site -> !hub.sites().get(site.name()).isReachable());
     }
 
     private void giveUp(List<PendingAnswer> pendingAnswers, AnswerReply.Expired verdict) {
         if (!pendingAnswers.isEmpty()) {
-            pendingAnswers.forEach(pending -> pending.sharedPlan().giveUp(pending.window()));
+            pendingAnswers.forEach(PendingAnswer::giveUp);
             finals.sync();
-            pendingAnswers.forEach(pending -> pending.close(verdict));
+            pendingAnswers.forEach(pending -> pending.refuseReaders(verdict));
         }
     }
 

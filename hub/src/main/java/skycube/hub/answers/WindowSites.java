@@ -72,6 +72,13 @@ record WindowSites(
                 && contributions.stream().allMatch(one -> one.isComplete() || unreachable.contains(one.site()));
     }
 
+    /** The sites that have yet to seal the window and to report all of it. */
+    Stream<String> incomplete() {
+        return Stream.concat(
+                unheard.stream(),
+                contributions.stream().filter(one -> !one.isComplete()).map(SiteContribution::site));
+    }
+
     boolean isComplete() {
         return unheard.isEmpty() && contributions.stream().allMatch(SiteContribution::isComplete);
     }

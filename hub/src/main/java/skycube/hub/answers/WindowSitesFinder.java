@@ -8,18 +8,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Now;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowSnapshot;
-import skycube.hub.links.LinkState;
-import skycube.hub.links.SiteReceiver;
-import skycube.hub.links.SiteRecency;
+import skycube.hub.links.FieldStartTimeStore;
+import skycube.hub.links.SiteStanding;
 import skycube.wire.AddedFieldStartTimes;
-import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
 /** Finds out which sites a window is about, and what each has delivered. Workers may call it while the hub's thread waits for them. */
@@ -28,38 +25,20 @@ final class WindowSitesFinder {
     private static final long FIRST_FRAME_MILLIS = 2_000;
 
     private final SyncedWindows ledger;
-    private final LinkState links;
-    private Fleet fleet;
-    private List<Fleet> alternatives = List.of();
+    private final FieldStartTimeStore keptFields;
 
-    WindowSitesFinder(Fleet fleet, SyncedWindows ledger, LinkState links) {
-        this.fleet = fleet;
+    WindowSitesFinder(SyncedWindows ledger, FieldStartTimeStore keptFields) {
         this.ledger = ledger;
-        this.links = links;
-    }
-
-    Fleet fleet() {
-        return fleet;
-    }
-
-    void onFleet(Fleet next) {
-        fleet = next;
-    }
-
-    /** Returns whether that is news. */
-    boolean setAlternatives(List<Fleet> next) {
-        boolean isNews = !next.equals(alternatives);
-        alternatives = next;
-        return isNews;
+        this.keptFields = keptFields;
     }
 
     WindowSnapshot snapshotOf(PendingAnswer pending) {
         return ledger.snapshotOf(pending.windowId(), pending.sharedPlan().shape());
     }
 
-    /** @param leftOut see {@link ChangedWindowPolicy#sitesToLeaveOut} */
-    WindowSites call(PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut, Now now) {
-        return call(pending, snapshot, site -> contributionOf(site, pending, snapshot, leftOut), now);
+    /** @param leftOut see {@link CountedLossNotes#sitesToLeaveOut} */
+    WindowSites find(PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut, HubKnowledge hub) {
+        return find(pending, snapshot, site -> contributionOf(site, pending, snapshot, leftOut), hub);
     }
 
     /** Where the sites are whose totals count in the window. */
@@ -70,16 +49,16 @@ final class WindowSitesFinder {
                 .toList();
     }
 
-    /** As {@link #call}, for a window that is made of those panes. The listener is given each site that is in the answer. */
-    WindowSites callPanes(
+    /** As {@link #find}, for a window that is made of those panes. The listener is given each site that is in the answer. */
+    WindowSites findInPanes(
             PendingAnswer pending,
             List<PaneSnapshot> panes,
             List<FleetSite> leftOut,
             Consumer<SitePaneCoverage> listener,
-            Now now) {
+            HubKnowledge hub) {
         WindowId last = panes.getLast().id();
         WindowSnapshot snapshot = ledger.snapshotOf(last, pending.sharedPlan().shape());
-        return call(
+        return find(
                 pending,
                 snapshot,
                 member -> {
@@ -87,7 +66,7 @@ final class WindowSitesFinder {
                     var site = new SitePaneCoverage(member.name(), panes);
                     if (site.isHeard()) {
                         listener.accept(site);
-                        return Optional.of(site.contribution(place, now));
+                        return Optional.of(site.contribution(place, hub.now()));
                     }
                     Optional<SiteContribution> atStart = Optional.of(SiteContribution.atStartOfLog(place))
                             .filter(_ -> leftOut.contains(member)
@@ -95,47 +74,49 @@ final class WindowSitesFinder {
                     atStart.ifPresent(_ -> listener.accept(new SitePaneCoverage(member.name(), List.of())));
                     return atStart;
                 },
-                now);
+                hub);
     }
 
-    private WindowSites call(
+    private WindowSites find(
             PendingAnswer pending,
             WindowSnapshot snapshot,
             Function<FleetSite, Optional<SiteContribution>> partOf,
-            Now now) {
+            HubKnowledge hub) {
         Span window = pending.window();
         List<FleetSite> sites = pending.sharedPlan().sitesIn(window);
-        var roll = new WindowSites(fleet.version(), new ArrayList<>(sites.size()));
+        var windowSites = new WindowSites(hub.fleetVersion(), new ArrayList<>(sites.size()));
 
-        Set<String> inDoubt = sitesInDoubt(pending);
+        Set<String> inDoubt = sitesInDoubt(pending, hub.fleet());
         // They count as out of reach, so the answer names them as missing and does not wait for them.
-        roll.unreachable().addAll(inDoubt);
+        windowSites.unreachable().addAll(inDoubt);
         for (FleetSite site : sites) {
             if (!site.existsIn(window) || inDoubt.contains(site.name())) {
                 continue;
             }
             if (site.isWrittenOffIn(window)) {
-                roll.writtenOff().add(site.name());
+                windowSites.writtenOff().add(site.name());
                 continue;
             }
             Optional<SiteContribution> part = partOf.apply(site);
-            part.ifPresentOrElse(roll.contributions()::add, () -> roll.unheard().add(site.name()));
-            AddedFieldStartTimes added = links.sites().keptFields().of(site.name());
+            part.ifPresentOrElse(
+                    windowSites.contributions()::add,
+                    () -> windowSites.unheard().add(site.name()));
+            AddedFieldStartTimes added = keptFields.of(site.name());
             AddedFieldStartTimes kept =
                     added.isEmpty() ? added : added.only(pending.sharedPlan().fieldNames());
             if (!kept.isEmpty()) {
-                roll.keptFrom().put(site.name(), kept);
+                windowSites.keptFrom().put(site.name(), kept);
             }
             if (part.isEmpty() || !part.get().isComplete()) {
-                noteOpen(links.sites().get(site.name()), part.orElse(null), window, snapshot, roll, now);
+                noteOpen(hub.sites().get(site.name()), part.orElse(null), window, snapshot, windowSites);
             }
         }
-        return roll;
+        return windowSites;
     }
 
-    private Set<String> sitesInDoubt(PendingAnswer pending) {
-        return alternatives.stream()
-                .flatMap(other -> new PendingRegionChange(fleet, other)
+    private static Set<String> sitesInDoubt(PendingAnswer pending, HubKnowledge.FleetView fleet) {
+        return fleet.alternatives().stream()
+                .flatMap(other -> new PendingRegionChange(fleet.present(), other)
                         .sitesIn(pending.window(), pending.sharedPlan().plan()).stream())
                 .collect(Collectors.toSet());
     }
@@ -152,33 +133,30 @@ final class WindowSitesFinder {
     }
 
     private void noteOpen(
-            SiteReceiver receiver,
+            SiteStanding standing,
             @Nullable SiteContribution part,
             Span window,
             WindowSnapshot snapshot,
-            WindowSites roll,
-            Now now) {
-        String site = receiver.site().name();
-        boolean isFollowed = part != null && snapshot.isFollowed(site, receiver.chain());
-        roll.open()
+            WindowSites windowSites) {
+        String site = standing.name();
+        boolean isFollowed =
+                part != null && snapshot.isFollowed(site, standing.chain().id());
+        windowSites
+                .open()
                 .add(
                         site,
                         ledger.siteNumbers().of(site),
                         isFollowed,
-                        receiver.progress().silentProducers());
-        SiteRecency recency = receiver.recency();
-        if (!recency.isReachable(now)) {
-            roll.unreachable().add(site);
+                        standing.progress().silentProducers());
+
+        if (!standing.isReachable()) {
+            windowSites.unreachable().add(site);
         } else if (part != null) {
-            roll.open().noteOwedSince(part.cutAt(), recency.returnedAt() - FIRST_FRAME_MILLIS);
+            windowSites.open().noteOwedSince(part.cutAt(), standing.contact().returnedAt() - FIRST_FRAME_MILLIS);
             // A part that starts over at position 0 bears its own mark, and the backlog of an outage is under no limit
             // of 15 s.
-            if (part.through() > 0 && (isFollowed || !recency.isBacklog(window))) {
-                roll.open()
-                        .addCut(
-                                site,
-                                recency.cutTimeOf(
-                                        part, links.sites().knownLog(site).position()));
+            if (part.through() > 0 && (isFollowed || !standing.isBacklog(window))) {
+                windowSites.open().addCut(site, standing.cuts().of(part));
             }
         }
     }

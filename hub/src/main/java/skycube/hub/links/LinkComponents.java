@@ -50,6 +50,11 @@ public final class LinkComponents implements LinkState {
         return sites;
     }
 
+    @Override
+    public SiteStandings standings(Now now) {
+        return sites.standings(membership::disputeOf, now);
+    }
+
     public Connections connections() {
         return connections;
     }

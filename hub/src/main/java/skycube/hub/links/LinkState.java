@@ -8,6 +8,9 @@ import skycube.wire.FleetSite;
 public interface LinkState {
     SiteReceiverRegistry sites();
 
+    /** Takes time in proportion to the sites. */
+    SiteStandings standings(Now now);
+
     PeerHub peer();
 
     TailRoutes tails();

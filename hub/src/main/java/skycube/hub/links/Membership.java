@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import skycube.cube.Now;
-import skycube.cube.Span;
 import skycube.hub.model.HubDependencies;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
+import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.PeerMessage;
 import skycube.wire.Session;
@@ -86,14 +86,23 @@ public final class Membership {
                         sites.knownLog(site), sites.get(site).checkedEpoch());
     }
 
-    /**
-     * Whether the window ended before the site started on folders that may be old, so that the other hub may have its final
-     * answer from records which they lack.
-     */
-    public boolean mayBeFinalFromLostRecords(String site, Span window) {
-        return window.end() > finalsHeldAfter(site).orElse(Long.MAX_VALUE)
-                && sites.knownLog(site).history().epochs().stream()
-                        .anyMatch(epoch -> epoch.beganOnCopies() && window.end() <= epoch.startMillis());
+    public boolean isAnyVoterDisputed() {
+        return sites.active().stream()
+                .map(receiver -> receiver.site().name())
+                .anyMatch(site -> sites.isVoter(site) && finalsHeldAfter(site).isPresent());
+    }
+
+    Optional<SiteStanding.Dispute> disputeOf(String site) {
+        OptionalLong heldAfter = finalsHeldAfter(site);
+        if (heldAfter.isEmpty()) {
+            return Optional.empty();
+        }
+        long restoredBy = sites.knownLog(site).history().epochs().stream()
+                .filter(LogHistory.Epoch::beganOnCopies)
+                .mapToLong(LogHistory.Epoch::startMillis)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return Optional.of(new SiteStanding.Dispute(heldAfter.getAsLong(), restoredBy));
     }
 
     /** Why the hub takes no frames of that site for now, if it takes none. */

@@ -47,7 +47,8 @@ final class OutageTracker {
         }
     }
 
-    boolean isBacklog(Span window) {
-        return window.end() <= backlogBefore;
+    /** The windows that end by this time are the backlog. */
+    long backlogBefore() {
+        return backlogBefore;
     }
 }

@@ -36,7 +36,7 @@ import skycube.wire.Message;
 import skycube.wire.RateLimit;
 import skycube.wire.Report;
 
-/** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
+/** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. Answers see only its {@link #standing}. */
 public final class SiteReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(SiteReceiver.class);
     /** An earlier term's chain is taken up only once the present one has gone quiet. */
@@ -183,22 +183,17 @@ public final class SiteReceiver {
         return relayed;
     }
 
-    public long chainBeganAt() {
-        return chainBeganAt;
-    }
-
-    /** When the site last began a chain, or turned to another hub for its orders. */
-    public long reroutedAt() {
-        return Math.max(chainBeganAt, leadChangedAt);
-    }
-
-    /** When the chain first carried a group. At a site that was idle, that is long after the chain began. */
-    public long firstGroupsAt() {
-        return firstGroupsAt;
-    }
-
-    public long leaderChangedAt() {
-        return leaderChangedAt;
+    /** @param knownPosition the furthest that the site has reported */
+    SiteStanding standing(long knownPosition, Optional<SiteStanding.Dispute> dispute, Now now) {
+        var followed = new SiteStanding.Chain(
+                chain,
+                isSpeaking(now),
+                leads,
+                chainBeganAt,
+                Math.max(chainBeganAt, leadChangedAt),
+                firstGroupsAt,
+                leaderChangedAt);
+        return new SiteStanding(site, progress(), followed, recency.contact(now), recency.cuts(knownPosition), dispute);
     }
 
     /** {@link SiteStatus} explains the parameters. */
@@ -238,7 +233,7 @@ public final class SiteReceiver {
         return traffic;
     }
 
-    public SiteOrderBatcher orders() {
+    SiteOrderBatcher orders() {
         return orders;
     }
 

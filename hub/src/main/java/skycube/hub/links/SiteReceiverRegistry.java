@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.asks.SiteOrderBatcher;
+import skycube.hub.asks.SiteOrders;
 import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.history.LogProgressStore;
 import skycube.hub.ledger.WindowStore;
@@ -125,6 +127,23 @@ public final class SiteReceiverRegistry {
     /** Some version of the fleet that this process has gone by must have had that site. */
     public SiteReceiver get(String site) {
         return requireNonNull(everKnown.get(site));
+    }
+
+    SiteStandings standings(Function<String, Optional<SiteStanding.Dispute>> disputes, Now now) {
+        Map<String, SiteStanding> byName = HashMap.newHashMap(everKnown.size());
+        everKnown.forEach((site, receiver) ->
+                byName.put(site, receiver.standing(logs.of(site).position(), disputes.apply(site), now)));
+        return SiteStandings.of(byName, all.keySet(), active.keySet());
+    }
+
+    /** See {@link SiteOrders}. */
+    public SiteOrderBatcher ordersTo(String site) {
+        return get(site).orders();
+    }
+
+    /** Forgets the traffic of the views that are no longer in use. */
+    public void retainViews(Predicate<Long> isInUse) {
+        active().forEach(receiver -> receiver.traffic().retainViews(isInUse));
     }
 
     /** Empty if the present version of the fleet lacks that site. */

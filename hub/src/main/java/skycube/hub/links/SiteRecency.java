@@ -2,7 +2,6 @@ package skycube.hub.links;
 
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.FrameInbox.Waiting;
 import skycube.wire.FrameMessage.Progress;
 import skycube.wire.FreshnessBudget;
@@ -65,11 +64,6 @@ public final class SiteRecency {
         return hasFreshNews;
     }
 
-    /** When it was last heard again after being out of reach. */
-    public long returnedAt() {
-        return returnedAt;
-    }
-
     /** How old {@link #progress} is at least. */
     public long progressAge(Now now) {
         return now.since(progressBuiltBy);
@@ -85,9 +79,8 @@ public final class SiteRecency {
         return progressBuiltBy - sealMovedAt > HELD_SEAL_MILLIS;
     }
 
-    /** Whether the site had sealed that window when it came back from an outage. */
-    public boolean isBacklog(Span window) {
-        return outages.isBacklog(window);
+    SiteStanding.Contact contact(Now now) {
+        return new SiteStanding.Contact(silentMillis(now), hasFreshNews, returnedAt, outages.backlogBefore());
     }
 
     /** Bytes came on one of the site's connections at that elapsed time. */
@@ -95,15 +88,10 @@ public final class SiteRecency {
         outages.onContact(at);
     }
 
-    /**
-     * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
-     * {@link LastHeardStore} has only that of the newest cut.
-     *
-     * @param knownPosition the furthest that the site has reported
-     */
-    public long cutTimeOf(SiteContribution part, long knownPosition) {
-        long time = !hasBeenHeard && part.through() >= knownPosition ? heardAt - earlierSilenceMillis : part.cutAt();
-        return time <= distrustedUpTo ? Now.LONG_AGO : time;
+    /** @param knownPosition the furthest that the site has reported */
+    SiteStanding.CutTimes cuts(long knownPosition) {
+        return new SiteStanding.CutTimes(
+                hasBeenHeard ? Long.MAX_VALUE : knownPosition, heardAt - earlierSilenceMillis, distrustedUpTo);
     }
 
     void distrustTimesUpTo(Now now) {

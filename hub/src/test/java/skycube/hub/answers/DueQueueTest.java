@@ -8,14 +8,14 @@ import skycube.cube.Now;
 import skycube.hub.model.HubThread;
 
 final class DueQueueTest {
-    private final DueQueue<String> agenda = new DueQueue<>(new HubThread());
+    private final DueQueue<String> dueQueue = new DueQueue<>(new HubThread());
 
     @Test
     void anItemIsVisitedOnceAtTheEarliestOfItsTimes() {
-        agenda.wakeAt("a", 300);
-        agenda.wakeAt("a", 100);
-        agenda.wakeAt("a", 200);
-        agenda.wakeAt("b", 50);
+        dueQueue.wakeAt("a", 300);
+        dueQueue.wakeAt("a", 100);
+        dueQueue.wakeAt("a", 200);
+        dueQueue.wakeAt("b", 50);
 
         assertThat(takeAt(49)).isEmpty();
         assertThat(takeAt(100)).containsExactly("b", "a");
@@ -24,15 +24,15 @@ final class DueQueueTest {
 
     @Test
     void polledItemsTakeTurnsAndHoldUpNoneThatWasWoken() {
-        List.of("a", "b", "c").forEach(agenda::poll);
-        agenda.wake("urgent");
+        List.of("a", "b", "c").forEach(dueQueue::poll);
+        dueQueue.wake("urgent");
 
         assertThat(takeAt(0)).containsExactly("urgent", "a", "b");
-        List.of("a", "b").forEach(agenda::poll);
+        List.of("a", "b").forEach(dueQueue::poll);
         assertThat(takeAt(0)).containsExactly("c", "a");
     }
 
     private List<String> takeAt(long elapsed) {
-        return agenda.take(2, _ -> 1, new Now(elapsed, 0));
+        return dueQueue.take(2, _ -> 1, new Now(elapsed, 0));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.GroupKey;
@@ -40,8 +41,7 @@ final class EvaluationBudgetTest {
     private final EvaluationBudget budget = new EvaluationBudget(CAPACITY);
     private final List<PendingAnswer> pendingAnswers = IntStream.range(0, 80)
             .mapToObj(n -> new Span(5_000L * n, 5_000L * (n + 1)))
-            .map(window ->
-                    sharedPlan.pendingAnswers().computeIfAbsent(window, _ -> new PendingAnswer(sharedPlan, window)))
+            .map(window -> sharedPlan.open(window))
             .toList();
 
     @Test
@@ -100,11 +100,12 @@ final class EvaluationBudgetTest {
     private void show(PendingAnswer pending) {
         WindowSnapshot snapshot = report(pending);
         var contribution = snapshot.contribution(new SiteLocation("fra", "europe"));
-        var roll = new WindowSites(1, contribution.stream().toList());
+        var windowSites = new WindowSites(1, contribution.stream().toList());
         pending.schedule().onBegun();
-        AnswerVersion shown = Evaluation.gather(pending, Schema.CDN, snapshot, roll, false)
+        AnswerVersion shown = Evaluation.gather(
+                        pending, Schema.CDN, snapshot, windowSites, Optional.of(new Hold(Hold.Reason.SITES_REPORTING)))
                 .conclude()
                 .shown();
-        pending.onEvaluated(shown, roll, Blur.NONE, LinkConditions.UNKNOWN, 0, NOW);
+        pending.onEvaluated(shown, windowSites, Blur.NONE, LinkConditions.UNKNOWN, 0, new MadeUpKnowledge().build());
     }
 }

@@ -35,6 +35,7 @@ import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.tails.TailFetcher;
 import skycube.hub.tails.TailId;
@@ -81,8 +82,7 @@ final class LargeFinalBuilderTest {
     private final FinalAnswerStore finals = new FinalAnswerStore(store);
     private final SharedPlan sharedPlan =
             new SharedPlan(PLAN, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
-    private final PendingAnswer pending =
-            sharedPlan.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(sharedPlan, window));
+    private final PendingAnswer pending = sharedPlan.open(WINDOW);
     private final List<PendingAnswer> finished = new ArrayList<>();
     private boolean isDisputed;
     private SteppedWorkerPool workerPool;
@@ -140,14 +140,18 @@ final class LargeFinalBuilderTest {
                 .toList();
         send("fra", OLD, head, tail, huge);
         send("gru", OLD, head, some, huge);
-        largeFinalBuilder.merge(asked, windowStore.synced().snapshotOf(asked.windowId()), roll("fra", "gru"));
+        largeFinalBuilder.merge(asked, windowStore.synced().snapshotOf(asked.windowId()), windowSites("fra", "gru"));
         finish();
         Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
 
         send("fra", NEW, Stream.of(head, tail, huge).flatMap(List::stream).toList());
         send("gru", NEW, Stream.of(head, some, huge).flatMap(List::stream).toList());
         Rows whole = Evaluation.gather(
-                        asked, Schema.CDN, windowStore.synced().snapshotOf(asked.windowId()), roll("fra", "gru"), true)
+                        asked,
+                        Schema.CDN,
+                        windowStore.synced().snapshotOf(asked.windowId()),
+                        windowSites("fra", "gru"),
+                        Optional.empty())
                 .conclude()
                 .result();
 
@@ -173,11 +177,15 @@ final class LargeFinalBuilderTest {
         send("fra", OLD, hits);
 
         Evaluation.Conclusion conclusion = Evaluation.gather(
-                        pending, Schema.CDN, windowStore.synced().snapshotOf(pending.windowId()), roll("fra"), true)
+                        pending,
+                        Schema.CDN,
+                        windowStore.synced().snapshotOf(pending.windowId()),
+                        windowSites("fra"),
+                        Optional.empty())
                 .conclude();
         assertThat(conclusion.encoded()).isEmpty();
         assertThat(conclusion.awaitsStoring()).isTrue();
-        largeFinalBuilder.store(pending, conclusion.result(), roll("fra"));
+        largeFinalBuilder.store(pending, conclusion.result(), windowSites("fra"));
         finish();
 
         assertAnswerIsOf(List.of(hits));
@@ -287,14 +295,14 @@ final class LargeFinalBuilderTest {
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
         PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));
-        largeFinalBuilder.merge(sorted, windowStore.synced().snapshotOf(sorted.windowId()), roll("fra"));
+        largeFinalBuilder.merge(sorted, windowStore.synced().snapshotOf(sorted.windowId()), windowSites("fra"));
         IntStream.range(0, steps).forEach(_ -> step());
         assertThat(finished).isEmpty();
         store.sync();
 
         start();
         PendingAnswer anew = pendingOf("domain ORDER BY sum(bytes) DESC");
-        largeFinalBuilder.merge(anew, windowStore.synced().snapshotOf(anew.windowId()), roll("fra"));
+        largeFinalBuilder.merge(anew, windowStore.synced().snapshotOf(anew.windowId()), windowSites("fra"));
         finish();
 
         assertThat(finalRowsOf(anew))
@@ -309,7 +317,7 @@ final class LargeFinalBuilderTest {
         PendingAnswer falling = pendingOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), hits(600));
         for (PendingAnswer each : List.of(rising, falling, pending)) {
-            largeFinalBuilder.merge(each, windowStore.synced().snapshotOf(each.windowId()), roll("fra"));
+            largeFinalBuilder.merge(each, windowStore.synced().snapshotOf(each.windowId()), windowSites("fra"));
         }
         assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
 
@@ -348,8 +356,8 @@ final class LargeFinalBuilderTest {
                                 pending,
                                 Schema.CDN,
                                 windowStore.synced().snapshotOf(pending.windowId()),
-                                roll("fra"),
-                                true)
+                                windowSites("fra"),
+                                Optional.empty())
                         .conclude()
                         .encoded());
         finish();
@@ -374,7 +382,7 @@ final class LargeFinalBuilderTest {
         send("fra", OLD, hits(10), hits(600));
         consider("fra");
 
-        sharedPlan.pendingAnswers().clear();
+        pending.drop(new AnswerReply.NotFound("the query has been deleted"));
         tails.discard(tailOf("fra"));
         finish();
 
@@ -387,7 +395,7 @@ final class LargeFinalBuilderTest {
                 Schema.CDN,
                 "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY " + groupByAndRest);
         var other = new SharedPlan(plan, Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 1));
-        return other.pendingAnswers().computeIfAbsent(WINDOW, window -> new PendingAnswer(other, window));
+        return other.open(WINDOW);
     }
 
     private List<Row> finalRowsOf(PendingAnswer asked) {
@@ -505,7 +513,7 @@ final class LargeFinalBuilderTest {
                 _ -> 1);
     }
 
-    private WindowSites roll(String... sites) {
+    private WindowSites windowSites(String... sites) {
         WindowSnapshot snapshot = windowStore.synced().snapshotOf(pending.windowId());
         List<SiteContribution> contributions = Stream.of(sites)
                 .map(site ->
@@ -515,7 +523,7 @@ final class LargeFinalBuilderTest {
     }
 
     private void consider(String... sites) {
-        largeFinalBuilder.merge(pending, windowStore.synced().snapshotOf(pending.windowId()), roll(sites));
+        largeFinalBuilder.merge(pending, windowStore.synced().snapshotOf(pending.windowId()), windowSites(sites));
     }
 
     private void assemble(String... sites) {
