@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
+import skycube.site.FileCopies;
 import skycube.site.RollUpCopySource;
 
 /**
@@ -22,7 +23,7 @@ final class DurablePanes {
 
     enum Copy {
         HERE,
-        /** Every other node has answered, and none has a sound copy. */
+        /** Every other node has answered, and their copies do not make a sound one. */
         NOWHERE,
         /** A node that has not answered may have it. */
         UNKNOWN
@@ -70,9 +71,16 @@ final class DurablePanes {
             return Copy.HERE;
         }
         Copy outcome = Copy.NOWHERE;
-        for (RollUpCopySource peer : peers.get()) {
+        List<FileCopies.Copy> remotes = peers.get().stream()
+                .<FileCopies.Copy>map(peer -> offset -> peer.readRollUp(family, span, offset))
+                .toList();
+        for (FileCopies.Copy remote : remotes) {
             try {
-                if (panes.copyChecked(span, isUsable, offset -> peer.readRollUp(family, span, offset))) {
+                if (panes.copyChecked(
+                        span,
+                        isUsable,
+                        remote,
+                        remotes.stream().filter(other -> other != remote).toList())) {
                     copied.incrementAndGet();
                     return Copy.HERE;
                 }

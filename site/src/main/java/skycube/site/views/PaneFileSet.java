@@ -3,6 +3,7 @@ package skycube.site.views;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.CommittedRecords;
+import skycube.site.FileCopies;
+import skycube.site.FileCopies.Copy;
 import skycube.site.PaneCopySource;
 import skycube.site.views.PaneFormat.Directory;
 import skycube.site.views.PaneFormat.Extent;
@@ -38,19 +41,13 @@ final class PaneFileSet {
     /** @param writtenAt the time that was sealed when it was written, or 0 if that was before this process began */
     record Pane(String name, Span span, long bytes, long writtenAt) {}
 
-    /** Another node's copy of one file. */
-    interface Remote {
-        /** Up to {@link PaneCopySource#CHUNK_BYTES}, and fewer only at the file's end. */
-        byte[] chunkAt(long offset) throws IOException;
-    }
-
     private final PaneStore store;
     private final String family;
     private final boolean isDurable;
     private final Supplier<CommittedRecords> records;
     private final DirectoryCache directories;
     private final PaneIndex index = new PaneIndex();
-    /** Durable files that could not be read. Each stays on the disk until its span has a new file, or expires. */
+    /** Durable files that are damaged or could not be read. Each stays on the disk until its span has a new file, or expires. */
     private final Set<Pane> setAside = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong nextSerial = new AtomicLong();
@@ -136,7 +133,7 @@ final class PaneFileSet {
         }
     }
 
-    /** The fault may have passed, and a node that is told that there is no copy gives the span up. It checks what it gets. */
+    /** A node that is told that there is no copy gives the span up, so it gets even a damaged one. It checks what it gets. */
     private byte[] readSetAside(Span span, long offset) {
         for (Pane pane : setAside) {
             try {
@@ -168,12 +165,14 @@ final class PaneFileSet {
     }
 
     /**
-     * Copies another node's file, and keeps it only if it is sound and usable, so that damage cannot spread.
+     * Copies another node's file, and keeps it only if it is sound and usable, so that damage cannot spread. A damaged one is patched from
+     * the file that this node has set aside, and from the spares.
      *
-     * @return false if that node has no sound copy
+     * @param remote it gives whole chunks of {@link PaneCopySource#CHUNK_BYTES}, but for the last
+     * @return false if that gives no sound file
      * @throws IOException if that node fails. This node's disk throws {@link UncheckedIOException}.
      */
-    boolean copyChecked(Span span, Predicate<Directory> isUsable, Remote remote) throws IOException {
+    boolean copyChecked(Span span, Predicate<Directory> isUsable, Copy remote, List<Copy> spares) throws IOException {
         byte[] chunk = remote.chunkAt(0);
         if (chunk.length == 0) {
             return false;
@@ -185,14 +184,32 @@ final class PaneFileSet {
                 chunk = remote.chunkAt(incoming.bytes());
                 incoming.append(chunk);
             }
-            incoming.publishIfSound(isUsable, span, sealPosition(span));
-            addReplacing(new Pane(name, span, incoming.bytes(), 0));
+            try {
+                publishIfSound(incoming, name, span, isUsable);
+            } catch (CorruptException _) {
+                var copies = new ArrayList<Copy>(List.of(incoming::chunkAt, offset -> readSetAside(span, offset)));
+                copies.addAll(spares);
+                assemble(new FileCopies(copies), incoming.bytes(), span, isUsable);
+            }
             return true;
         } catch (CorruptException e) {
             // The copy is tried every second. Its owner reports the damage, and the keeper a file that nobody has.
             LOG.debug("Another node's copy of {} is not sound: {}", name, e.getMessage());
             return false;
         }
+    }
+
+    private void assemble(FileCopies copies, long fileBytes, Span span, Predicate<Directory> isUsable) {
+        String name = newName(span);
+        try (var assembled = new IncomingPane(store, name)) {
+            assembled.assemble(copies, fileBytes, span);
+            publishIfSound(assembled, name, span, isUsable);
+        }
+    }
+
+    private void publishIfSound(IncomingPane incoming, String name, Span span, Predicate<Directory> isUsable) {
+        incoming.publishIfSound(isUsable, span, sealPosition(span));
+        addReplacing(new Pane(name, span, incoming.bytes(), 0));
     }
 
     /** Drops the pane if it is unusable or damaged. Only its directory is read, unless {@code isThorough}. */
@@ -310,14 +327,12 @@ final class PaneFileSet {
         return records.get().horizon().knowsEndsOf(span) ? position : PaneFormat.NO_SEAL;
     }
 
-    /**
-     * A durable pane may be the last word on its span, so one that merely could not be read stays for the next start.
-     */
+    /** A durable pane stays on the disk, since the fault may pass, and its sound parts may be what the other nodes' copies lack. */
     private LostPaneException lose(Pane pane, Exception cause) {
         if (index.remove(pane)) {
             lost.increment();
             LOG.warn("Going on without the pane {}: {}", pane.name, cause.toString());
-            if (!isDurable || cause instanceof CorruptException || cause instanceof EOFException) {
+            if (!isDurable || cause instanceof ForeignPaneException) {
                 delete(pane);
             } else {
                 setAside.add(pane);

@@ -5,11 +5,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.BinarySearch;
 import skycube.cube.CorruptException;
 import skycube.cube.FileOperations;
 import skycube.cube.Span;
+import skycube.site.FileCopies;
 
 /**
  * The bytes of a pane file, which has the totals of some views for one sealed span. A view is in it whole or not at
@@ -39,6 +43,10 @@ final class PaneFormat {
     record Extent(long offset, int length, int checksum) {
         static Extent of(long offset, byte[] bytes) {
             return new Extent(offset, bytes.length, crc(bytes, bytes.length));
+        }
+
+        boolean fits(byte[] bytes) {
+            return checksum == crc(bytes, bytes.length);
         }
 
         byte[] verify(byte[] bytes) {
@@ -88,6 +96,36 @@ final class PaneFormat {
         return new Directory(file.read(fileBytes - length, length), span, sealPosition);
     }
 
+    /** Puts a file of that length together from damaged copies, and passes it on in order. The caller checks the whole. */
+    static void assemble(FileCopies copies, long fileBytes, Span span, Consumer<byte[]> out) throws IOException {
+        byte[] tail = copies.recover(
+                        Math.max(0, fileBytes - FOOTER_BYTES),
+                        FOOTER_BYTES,
+                        footer -> recoverTail(copies, fileBytes, footer).isPresent())
+                .flatMap(footer -> recoverTail(copies, fileBytes, footer))
+                .orElseThrow(() -> new CorruptException("no copy has a sound directory"));
+        new Directory(tail, span, NO_SEAL)
+                .allRows().stream()
+                        .flatMap(row -> Stream.of(row.totals, row.values))
+                        .sorted(Comparator.comparingLong(Extent::offset))
+                        .forEach(part -> out.accept(copies.recover(part.offset, part.length, part::fits)
+                                .orElseThrow(() -> new CorruptException("no copy is sound at byte " + part.offset))));
+        out.accept(tail);
+    }
+
+    /** The footer has no checksum of its own, and serves only to find the directory's start. */
+    private static Optional<byte[]> recoverTail(FileCopies copies, long fileBytes, byte[] footer) {
+        try {
+            int length = tailBytes(footer, fileBytes);
+            return copies.recover(
+                    fileBytes - length,
+                    length,
+                    tail -> ByteBuffer.wrap(tail).getInt(length - 4) == crc(tail, length - 4));
+        } catch (CorruptException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Reads all of a view's chunks, and throws if one does not fit its checksum. */
     static void verify(Bytes file, List<Row> rows) throws IOException {
         for (Row row : rows) {
@@ -102,15 +140,16 @@ final class PaneFormat {
         private final int rows;
 
         /** @param sealPosition what the log says now; a pane that says otherwise was made from another log */
-        Directory(byte[] bytes, Span span, long sealPosition) {
+        Directory(byte[] bytes, Span span, long sealPosition) throws ForeignPaneException {
             tail = ByteBuffer.wrap(bytes);
             int footer = bytes.length - FOOTER_BYTES;
             rows = footer / ROW_BYTES;
             expect("the checksum of the directory", tail.getInt(bytes.length - 4), crc(bytes, bytes.length - 4));
             expect("the start", span.start(), tail.getLong(footer));
             expect("the end", span.end(), tail.getLong(footer + 8));
-            if (sealPosition != NO_SEAL && tail.getLong(footer + 16) != NO_SEAL) {
-                expect("the position of the seal", sealPosition, tail.getLong(footer + 16));
+            long sealInFile = tail.getLong(footer + 16);
+            if (sealPosition != NO_SEAL && sealInFile != NO_SEAL && sealInFile != sealPosition) {
+                throw new ForeignPaneException(sealPosition, sealInFile);
             }
         }
 

@@ -127,6 +127,29 @@ class RollUpCopiesTest {
         site.assertAnswers(third, SECOND_MINUTE);
     }
 
+    @ParameterizedTest(name = "the third disk is lost: {0}")
+    @ValueSource(booleans = {true, false})
+    void copiesThatAreEachDamagedInAnotherPlaceMakeASoundOne(boolean isThirdLost) throws IOException {
+        site.live(10 * MINUTE);
+        byte[] sound = leader.read(leader.fileOf(SECOND_MINUTE));
+        for (int offset = 0; offset < sound.length; offset += 7) {
+            for (Node node : site.nodes) {
+                node.flipBit(node.fileOf(SECOND_MINUTE), offset + 9 * site.nodes.indexOf(node));
+            }
+            if (isThirdLost) {
+                third.disk.delete(third.fileOf(SECOND_MINUTE));
+            }
+            site.nodes.forEach(Node::start);
+
+            site.nodes.forEach(node -> site.assertAnswers(node, SECOND_MINUTE));
+            for (Node node : site.nodes) {
+                assertThat(node.read(node.fileOf(SECOND_MINUTE)))
+                        .as("damage from byte %d", offset)
+                        .isEqualTo(sound);
+            }
+        }
+    }
+
     @Test
     void aQuestionThatMeetsDamageGetsTheFileFromAnotherNode() throws IOException {
         site.live(10 * MINUTE);

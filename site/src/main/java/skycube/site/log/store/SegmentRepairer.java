@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ import skycube.cube.FileOperations;
 
 /**
  * Finds damaged segments and copies lacking ones from peers, a megabyte at a time. A copy is checked against the index
- * before it overwrites anything, so a peer's own damage cannot spread. One thread makes the calls.
+ * before it overwrites anything, so a peer's own damage cannot spread. A damaged copy is patched from the other nodes' copies. One thread makes the calls.
  */
 public final class SegmentRepairer {
     public static final int CHUNK_BYTES = 1 << 20;
@@ -45,7 +46,7 @@ public final class SegmentRepairer {
 
     private enum Result {
         SOUND,
-        /** Every peer that is worth asking has answered, and none has a sound copy. */
+        /** Every peer that is worth asking has answered, and their copies do not make a sound one. */
         NO_COPY,
         UNDECIDED
     }
@@ -172,10 +173,11 @@ public final class SegmentRepairer {
         Path scratch = folder.scratchFile();
         Result result = Result.NO_COPY;
         try {
-            for (Source source : sources.get()) {
+            List<Source> peers = sources.get();
+            for (Source source : peers) {
                 if (!pull(source, content, scratch)) {
                     result = Result.UNDECIDED;
-                } else if (isSound(scratch, content)) {
+                } else if (isSound(scratch, content) || patch(scratch, content, source, peers)) {
                     folder.suspect(List.of(content.name()));
                     boolean isWhole = install(scratch, content);
                     store.forgetSorted(content.name());
@@ -188,6 +190,16 @@ public final class SegmentRepairer {
         } finally {
             Files.deleteIfExists(scratch);
         }
+    }
+
+    /** Patches the copy that one peer gave from this node's file and the other peers', and returns whether it is sound then. */
+    private boolean patch(Path copy, SegmentIndex.Content content, Source giver, List<Source> peers)
+            throws IOException {
+        var others = new ArrayList<>(List.of(SegmentPatcher.copyIn(folder.file(content.name()))));
+        peers.stream()
+                .filter(peer -> peer != giver)
+                .forEach(peer -> others.add(offset -> peer.read(content.name(), offset)));
+        return Files.size(copy) > 0 && SegmentPatcher.patch(copy, content, others);
     }
 
     /** Returns false if the peer fails; throws if this node's disk does. */

@@ -36,7 +36,7 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
         implements SegmentSection {
     static final byte[] FILE_HEAD = {'S', 'K', 'Y', 'R', 'E', 'C', 0, 2};
 
-    private static final int LEAD_BYTES = 8;
+    static final int LEAD_BYTES = 8;
 
     /** A batch, and the number of its first record in the group. */
     private record Wanted(BatchEntry batch, int firstRecord) {}
@@ -69,10 +69,7 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
 
     @Override
     public long plainEnd() {
-        return plainStart
-                + head.batches().stream()
-                        .mapToLong(batch -> batch.header().bytes())
-                        .sum();
+        return plainStart + head.plainBytes();
     }
 
     @Override

@@ -3,6 +3,7 @@ package skycube.site.log.store;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.FileOperations;
@@ -76,6 +77,17 @@ record SortedGroupHeader(List<BatchEntry> batches, Extent times, List<BlockEntry
             block.extent.write(out);
         });
         return out.toArray();
+    }
+
+    /** The parts of the body, in the order in which they lie in the file. */
+    List<Extent> extents() {
+        return Stream.concat(Stream.of(times), blocks.stream().map(BlockEntry::extent))
+                .toList();
+    }
+
+    /** What its batches take in the plain form. */
+    long plainBytes() {
+        return batches.stream().mapToLong(batch -> batch.header.bytes()).sum();
     }
 
     long bodyBytes() {

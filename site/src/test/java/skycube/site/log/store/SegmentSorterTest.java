@@ -191,6 +191,40 @@ class SegmentSorterTest extends SegmentFixture {
         assertThat(forms(node).getFirst()).isEqualTo(!isSorted);
     }
 
+    /** Each letter is a node whose file is sorted or plain, and the first node mends its own. */
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(strings = {"ppp", "sss", "pp", "ss", "pss", "sps", "spp"})
+    void copiesThatAreEachDamagedInAnotherPlaceMakeASoundOne(String forms) throws Exception {
+        addBatches(40);
+        var nodes = new ArrayList<Node>();
+        var sound = new ArrayList<byte[]>();
+        for (char form : forms.toCharArray()) {
+            String name = "n" + nodes.size();
+            nodes.add(form == 's' ? sorted(name) : verified(new Node(name).catchUp()));
+            sound.add(Files.readAllBytes(nodes.getLast().file(0)));
+        }
+        Node node = nodes.getFirst();
+        SegmentRepairer repairer = node.menderFrom(nodes.stream().skip(1).toArray(Node[]::new));
+        // Small offsets reach the file's head, a batch's head and a group's lead. Near ones fall under one checksum.
+        for (int offset : new int[] {0, 5, 9, 13, 30, 50, 700, 5_000, 9_000}) {
+            for (int distance : new int[] {3, 2_000}) {
+                for (int number = 0; number < nodes.size(); number++) {
+                    Files.write(nodes.get(number).file(0), sound.get(number));
+                    flipBit(nodes.get(number).file(0), offset + number * distance);
+                }
+                node.segments.suspect(List.of(node.store.contents().getFirst().name()));
+
+                repairer.turn();
+
+                assertThat(node.segments.suspectCount())
+                        .as("damage from byte %d, %d apart", offset, distance)
+                        .isZero();
+                assertThat(Files.readAllBytes(node.file(0))).isIn(sound);
+            }
+        }
+        assertAnswers(node.store, ALWAYS, history.size());
+    }
+
     @Test
     void aBackupWhoseSortedFilesAreNewerThanItsCheckpointGoesOnWithAnotherHistory() throws IOException {
         addBatches(20);
