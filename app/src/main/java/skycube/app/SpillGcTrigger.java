@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import skycube.cube.SpillChecks;
 import skycube.cube.SpillFiles;
 
 /**
@@ -38,6 +39,7 @@ public final class SpillGcTrigger {
     }
 
     private static void collect() {
+        SpillChecks.beforeOutput(); // It holds on to the slabs that it has yet to check.
         System.gc();
         LockSupport.parkNanos(UNMAPPING_TIME.toNanos());
     }

@@ -57,7 +57,12 @@ public final class Slab {
     }
 
     byte byteAt(long at) {
-        return heap != null ? heap[(int) at] : spilled.checked(at, at + 1).get(ValueLayout.JAVA_BYTE, at);
+        if (heap != null) {
+            return heap[(int) at];
+        }
+        byte value = spilled.unchecked().get(ValueLayout.JAVA_BYTE, at);
+        spilled.noteUse(at, at + 1);
+        return value;
     }
 
     void setWord(long index, long value) {
@@ -90,7 +95,8 @@ public final class Slab {
         if (heap != null) {
             System.arraycopy(heap, (int) at, target, from, length);
         } else {
-            MemorySegment.copy(spilled.checked(at, at + length), ValueLayout.JAVA_BYTE, at, target, from, length);
+            MemorySegment.copy(spilled.unchecked(), ValueLayout.JAVA_BYTE, at, target, from, length);
+            spilled.noteUse(at, at + length);
         }
     }
 
@@ -98,8 +104,10 @@ public final class Slab {
         if (heap != null) {
             return Arrays.equals(heap, (int) at, (int) at + length, other, from, from + length);
         }
-        MemorySegment segment = spilled.checked(at, at + length);
-        return MemorySegment.mismatch(segment, at, at + length, MemorySegment.ofArray(other), from, from + length) < 0;
+        long mismatch = MemorySegment.mismatch(
+                spilled.unchecked(), at, at + length, MemorySegment.ofArray(other), from, from + length);
+        spilled.noteUse(at, at + length);
+        return mismatch < 0;
     }
 
     /** Compares two ranges as unsigned bytes. */
@@ -107,8 +115,14 @@ public final class Slab {
         if (heap != null) {
             return Arrays.compareUnsigned(heap, (int) from, (int) to, heap, (int) otherFrom, (int) otherTo);
         }
-        MemorySegment segment = spilled.checked(from, to);
-        long at = MemorySegment.mismatch(segment, from, to, spilled.checked(otherFrom, otherTo), otherFrom, otherTo);
+        int order = compare(spilled.unchecked(), from, to, otherFrom, otherTo);
+        spilled.noteUse(from, to);
+        spilled.noteUse(otherFrom, otherTo);
+        return order;
+    }
+
+    private static int compare(MemorySegment segment, long from, long to, long otherFrom, long otherTo) {
+        long at = MemorySegment.mismatch(segment, from, to, segment, otherFrom, otherTo);
         if (at < 0 || from + at == to || otherFrom + at == otherTo) {
             return Long.compare(to - from, otherTo - otherFrom);
         }
@@ -138,7 +152,8 @@ public final class Slab {
         } else if (larger.heap != null) {
             read(0, larger.heap, 0, (int) size());
         } else {
-            larger.spilled.write(0, spilled.checked(0, size()), 0, size());
+            larger.spilled.write(0, spilled.unchecked(), 0, size());
+            spilled.noteUse(0, size());
         }
         return larger;
     }

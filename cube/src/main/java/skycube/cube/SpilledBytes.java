@@ -5,35 +5,39 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.BitSet;
+import java.util.Objects;
 
 /**
  * The mapped bytes of a {@link Slab} that has spilled, with a checksum on the heap for each page. The operating system writes such pages
  * to the disk and reads them back without a sign, so damage to the disk would otherwise change keys and totals.
  *
- * <p>Each write updates its page's checksum, which is a sum over the page's words. A page is checked when it is first used in each
- * {@linkplain #beginRound round}. One thread may write at a time, while others read.
+ * <p>Each write updates its page's checksum by a difference, so damage stays visible after a write. A page is noted as used after each
+ * access, and {@link SpillChecks} has it checked before any result leaves the process. It is also checked when it is first noted, so that
+ * damage seldom reaches a computation at all. One thread may write at a time, while others read.
  */
 public final class SpilledBytes {
     private static final int PAGE_BITS = 12;
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
     private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final AtomicInteger ROUND = new AtomicInteger();
-    private static volatile Consumer<CorruptException> damageListener = _ -> {};
 
     private final MemorySegment segment;
     /** By page, the round in which it was last checked. */
     private final int[] checkedIn;
     /** Two for each page: its checksum, and a counter that is odd while the page is being written. */
     private final long[] states;
+    /** A bit for each page that has been used since {@link #takeCheckOfUsedPages}. It changes only under this object's lock. */
+    private final long[] used;
+
+    private boolean isListed;
 
     /** @param zeroed mapped bytes that are all 0 */
     public SpilledBytes(MemorySegment zeroed) {
         segment = zeroed;
         checkedIn = new int[pageOf(zeroed.byteSize()) + 1];
         states = new long[2 * checkedIn.length];
-        Arrays.fill(checkedIn, ROUND.get());
+        used = new long[Math.ceilDiv(checkedIn.length, Long.SIZE)];
+        Arrays.fill(checkedIn, SpillChecks.round());
     }
 
     /** @param mapped bytes that equal the original. They are not read, so their pages stay out of memory. */
@@ -44,33 +48,26 @@ public final class SpilledBytes {
         }
     }
 
-    /** Has every page of the process checked again before its next use. Call it more often than a page can go to the disk and back. */
-    public static void beginRound() {
-        ROUND.incrementAndGet();
-    }
-
-    /** The listener is told of a damaged page before the exception is thrown. */
-    public static void onDamage(Consumer<CorruptException> listener) {
-        damageListener = listener;
-    }
-
     long size() {
         return segment.byteSize();
     }
 
     public long heapBytes() {
-        return (long) checkedIn.length * (Integer.BYTES + 2 * Long.BYTES);
+        return (long) checkedIn.length * (Integer.BYTES + 2 * Long.BYTES) + (long) used.length * Long.BYTES;
     }
 
-    /** All the bytes, of which the caller may read that range. */
-    MemorySegment checked(long from, long to) {
-        for (int page = pageOf(from); startOf(page) < to; page++) {
-            check(page);
-        }
+    /** All the bytes. The caller passes each range to {@link #noteUse} once it has read it. */
+    MemorySegment unchecked() {
         return segment;
     }
 
-    /** A copy of that range, whose pages are checked afterwards even if they have been in this round. It suits few and large reads. */
+    void noteUse(long from, long to) {
+        for (int page = pageOf(from); startOf(page) < to; page++) {
+            noteUse(page);
+        }
+    }
+
+    /** A copy of that range, whose pages are checked at once, even if they have been in this round. It suits few and large reads. */
     public byte[] checkedCopy(long from, long to) {
         byte[] copy = segment.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
         for (int page = pageOf(from); startOf(page) < to; page++) {
@@ -80,31 +77,43 @@ public final class SpilledBytes {
     }
 
     long word(long index) {
-        check(pageOf(index << 3));
-        return segment.getAtIndex(WORD, index);
+        long word = segment.getAtIndex(WORD, index);
+        noteUse(pageOf(index << 3));
+        return word;
     }
 
     public void setWord(long index, long value) {
         int page = pageOf(index << 3);
-        beginWrite(page);
         long before = segment.getAtIndex(WORD, index);
+        beginWrite(page);
         segment.setAtIndex(WORD, index, value);
         endWrite(page, term(index, value) - term(index, before));
     }
 
     public void write(long at, MemorySegment source, long from, long length) {
+        // A copy that failed between beginWrite and endWrite would keep every later check of its page waiting.
+        Objects.checkFromIndexSize(at, length, size());
+        Objects.checkFromIndexSize(from, length, source.byteSize());
         for (long start = at, end; start < at + length; start = end) {
             int page = pageOf(start);
             end = Math.min(at + length, startOf(page + 1));
-            beginWrite(page);
             long before = checksum(segment, start, end);
+            beginWrite(page);
             MemorySegment.copy(source, from + start - at, segment, start, end - start);
             endWrite(page, checksum(segment, start, end) - before);
         }
     }
 
+    /** Forgets which pages have been used, and returns the work of checking them. */
+    synchronized Runnable takeCheckOfUsedPages() {
+        BitSet pages = BitSet.valueOf(used);
+        Arrays.fill(used, 0);
+        isListed = false;
+        VarHandle.fullFence();
+        return () -> pages.stream().forEach(this::checkUnlessDoneInRound);
+    }
+
     private void beginWrite(int page) {
-        check(page);
         LONGS.setOpaque(states, 2 * page + 1, states[2 * page + 1] | 1);
         VarHandle.storeStoreFence();
     }
@@ -112,29 +121,49 @@ public final class SpilledBytes {
     private void endWrite(int page, long change) {
         states[2 * page] += change;
         LONGS.setRelease(states, 2 * page + 1, states[2 * page + 1] + 1);
+        noteUse(page);
     }
 
-    private void check(int page) {
-        if (checkedIn[page] != ROUND.getOpaque()) {
+    /** The fence keeps the caller's read before the test. So a bit that is found set will be taken, and its page checked, after that read. */
+    private void noteUse(int page) {
+        VarHandle.loadLoadFence();
+        if (((long) LONGS.getOpaque(used, page >>> 6) & 1L << page) == 0) {
+            noteFirstUse(page);
+        }
+    }
+
+    private void noteFirstUse(int page) {
+        checkUnlessDoneInRound(page);
+        synchronized (this) {
+            isListed = isListed || SpillChecks.listAsUsed(this);
+            LONGS.setRelease(used, page >>> 6, used[page >>> 6] | 1L << page);
+        }
+    }
+
+    private void checkUnlessDoneInRound(int page) {
+        if (checkedIn[page] != SpillChecks.round()) {
             checkAnew(page);
         }
     }
 
-    /** A difference proves nothing if another thread has written meanwhile. That thread has then checked the page itself. */
+    /** A difference proves nothing if another thread has written to the page meanwhile, so the check is then repeated. */
     private void checkAnew(int page) {
-        int round = ROUND.get();
-        long writes = (long) LONGS.getAcquire(states, 2 * page + 1);
-        long expected = states[2 * page];
-        long found = checksum(segment, startOf(page), startOf(page + 1));
-        VarHandle.loadLoadFence();
-        if (found == expected) {
-            checkedIn[page] = round;
-        } else if (writes % 2 == 0 && writes == (long) LONGS.getAcquire(states, 2 * page + 1)) {
-            var damage = new CorruptException(
-                    "the disk has changed page %d of a spill file: expected the checksum %x, found %x"
-                            .formatted(page, expected, found));
-            damageListener.accept(damage);
-            throw damage;
+        int round = SpillChecks.round();
+        while (true) {
+            long writes = (long) LONGS.getAcquire(states, 2 * page + 1);
+            long expected = states[2 * page];
+            long found = checksum(segment, startOf(page), startOf(page + 1));
+            VarHandle.loadLoadFence();
+            if (found == expected) {
+                checkedIn[page] = round;
+                return;
+            }
+            if (writes % 2 == 0 && writes == (long) LONGS.getAcquire(states, 2 * page + 1)) {
+                throw SpillChecks.reported(new CorruptException(
+                        "the disk has changed page %d of a spill file: expected the checksum %x, found %x"
+                                .formatted(page, expected, found)));
+            }
+            Thread.yield();
         }
     }
 

@@ -3,16 +3,20 @@ package skycube.cube;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import skycube.testing.KnownBug;
 
 /** Rounds are the whole process's, so no other test may run meanwhile. */
 @Isolated
@@ -23,6 +27,18 @@ class SpilledBytesTest {
     private final MemorySegment file = Arena.ofAuto().allocate(BYTES, Long.BYTES);
     private final Slab slab = new SlabPlacement(_ -> file).during(() -> new Slab(BYTES));
     private final SplittableRandom random = new SplittableRandom(1);
+    private final AtomicLong diskReads = new AtomicLong();
+    private final List<CorruptException> damage = new ArrayList<>();
+
+    @BeforeEach
+    void watch() {
+        SpillChecks.watchWith(new SpillChecks.Watcher(diskReads::get, damage::add));
+    }
+
+    @AfterEach
+    void stopWatching() {
+        SpillChecks.watchWith(null);
+    }
 
     @Test
     void everyUseOfAPageWithAFlippedBitIsRefused() {
@@ -54,10 +70,33 @@ class SpilledBytesTest {
     }
 
     @Test
-    @KnownBug(value = "a page is checked once in a round", failsWith = "to raise a throwable")
-    void soIsAFlipJustAfterThePageWasChecked() {
+    void aFlipJustAfterThePageWasCheckedIsNoticedBeforeAnyOutput() {
         slab.setWord(0, 0);
-        file.set(ValueLayout.JAVA_BYTE, 0, (byte) 1);
+        flipOnDisk(0, 1);
+        var output = new ByteArrayOutputStream();
+
+        assertThatThrownBy(() -> SpillChecks.guarding(output).write((int) slab.word(0)))
+                .isInstanceOf(CorruptException.class);
+        assertThat(output.size()).isZero();
+        assertThat(damage).hasSize(1);
+    }
+
+    @Test
+    void aFlipIsNoticedAlthoughItsWordWasOverwrittenAfterItWasRead() {
+        slab.setWord(0, 0);
+        flipOnDisk(0, 1);
+        slab.setWord(0, slab.word(0) + 1);
+
+        assertThatThrownBy(SpillChecks::beforeOutput).isInstanceOf(CorruptException.class);
+    }
+
+    @Test
+    void aFlipInAPageThatWasReadBackBeforeAnEarlierOutputIsNoticed() {
+        slab.setWord(0, 0);
+        SpillChecks.beforeOutput();
+        flipOnDisk(0, 1);
+        slab.setWord(1_000, 0);
+        SpillChecks.beforeOutput();
 
         assertThatThrownBy(() -> slab.word(0)).isInstanceOf(CorruptException.class);
     }
@@ -76,7 +115,7 @@ class SpilledBytesTest {
                 each.write(at, some, 0, some.length);
                 each.setWord(index, -step);
             }
-            SpilledBytes.beginRound();
+            beginRound();
         }
 
         assertThat(moved.matches(0, onHeap.array(), 0, BYTES)).isTrue();
@@ -94,15 +133,27 @@ class SpilledBytesTest {
                 task -> Thread.ofPlatform().start(task));
 
         while (!writer.isDone()) {
-            SpilledBytes.beginRound();
+            beginRound();
             assertThat(slab.word(0)).isEqualTo(7);
         }
         writer.join();
     }
 
     private void flip(long at, int bit) {
+        beginRound();
+        flipOnDisk(at, bit);
+    }
+
+    /** As if the page had been written out, damaged and read back. */
+    private void flipOnDisk(long at, int bit) {
         file.set(ValueLayout.JAVA_BYTE, at, (byte) (file.get(ValueLayout.JAVA_BYTE, at) ^ bit));
-        SpilledBytes.beginRound();
+        diskReads.incrementAndGet();
+    }
+
+    /** What a node does every second. */
+    private static void beginRound() {
+        SpillChecks.beforeOutput();
+        SpillChecks.beginRound();
     }
 
     private byte[] randomBytes(int count) {

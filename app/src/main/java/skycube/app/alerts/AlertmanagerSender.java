@@ -29,6 +29,7 @@ import skycube.app.SystemClock;
 import skycube.app.http.Json;
 import skycube.app.topology.AlertmanagerUrl;
 import skycube.cube.Now;
+import skycube.cube.SpillChecks;
 import skycube.hub.alerts.AlertOutbox;
 import skycube.hub.alerts.AlertmanagerListing;
 import skycube.hub.alerts.AlertmanagerNotice;
@@ -197,6 +198,7 @@ final class AlertmanagerSender implements Runnable {
     }
 
     private HttpResponse<String> post(List<AlertmanagerNotice> batch) throws IOException, InterruptedException {
+        SpillChecks.beforeOutput();
         return send(
                 HttpRequest.newBuilder(url.alerts())
                         .header("Content-Type", "application/json")

@@ -12,6 +12,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.FileOperations;
+import skycube.cube.SpillChecks;
 
 /**
  * Blocks of bytes, one after another in a file. Their places and checksums stay in memory, and
@@ -64,6 +65,7 @@ final class BlockFile {
     /** Makes its blocks outlast a power cut, once the folder has been synced too. */
     synchronized void sync() throws IOException {
         if (syncedBlocks < checksums.size()) {
+            SpillChecks.beforeOutput();
             folder.sync(path);
             syncedBlocks = checksums.size();
         }

@@ -23,6 +23,7 @@ import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 import skycube.app.security.TokenGrant;
 import skycube.app.topology.ConfigValueReader;
+import skycube.cube.SpillChecks;
 import skycube.outer.ReaderScope;
 
 /** One request and its reply. Whatever reads the request throws a {@link Problem} if the client got it wrong. */
@@ -227,7 +228,7 @@ public final class HttpCall {
             // Jetty would end a connection's last reply by closing it, which looks the same as breaking it off.
             replyHeader("Transfer-Encoding", "chunked");
         }
-        return Content.Sink.asOutputStream(response);
+        return SpillChecks.guarding(Content.Sink.asOutputStream(response));
     }
 
     /** Whether the client could tell a {@link #stream} that was broken off from a whole one. HTTP/1.0 has no means. */

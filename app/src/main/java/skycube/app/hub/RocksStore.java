@@ -31,6 +31,7 @@ import org.rocksdb.WriteOptions;
 import skycube.app.SystemClock;
 import skycube.cube.CorruptException;
 import skycube.cube.SharedMemoryFolder;
+import skycube.cube.SpillChecks;
 import skycube.hub.model.Store;
 
 /**
@@ -138,6 +139,7 @@ public final class RocksStore implements Store, AutoCloseable {
         if (changes.isEmpty()) {
             return;
         }
+        SpillChecks.beforeOutput();
         diskGuard.awaitRoom();
         var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
         boolean deletes = changes.stream().anyMatch(Delete.class::isInstance);

@@ -13,6 +13,7 @@ import skycube.app.Halt;
 import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
+import skycube.cube.SpillChecks;
 import skycube.wire.Endpoint;
 import skycube.wire.GuardedEndpoint;
 
@@ -126,6 +127,9 @@ public final class LinkLoop implements AutoCloseable {
             event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll(0) : null;
         }
         endpoint.poll(now);
+        if (!unflushed.isEmpty()) {
+            SpillChecks.beforeOutput();
+        }
         unflushed.forEach(TlsConnection::flush);
         unflushed.clear();
         counters.turnTook(SystemClock.elapsed() - began.elapsed());

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import skycube.cube.FileOperations;
+import skycube.cube.SpillChecks;
 
 /** Panes as the files of one folder, which holds nothing else. */
 public final class FolderPaneStore implements PaneStore {
@@ -78,6 +79,7 @@ public final class FolderPaneStore implements PaneStore {
 
             @Override
             public void publish(boolean durable) throws IOException {
+                SpillChecks.beforeOutput();
                 if (durable) {
                     out.getFD().sync();
                 }
