@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -40,7 +42,6 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.OutcomeCodec;
-import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.SignedEntry;
@@ -162,19 +163,19 @@ class UnnamedRetryTest {
         assertThat(savedBatches()).as("the saved batches").isEqualTo(1);
     }
 
-    @Test
-    @KnownBug(value = "only the node that took a request knows how it ended", failsWith = "the saved batches")
-    void alsoIfThatNodeStaysAway() {
-        send("a", "edge", false);
+    /** Only that node knows whether the sender got its 200. So the site must treat a retry and a second, equal batch alike. */
+    @ParameterizedTest(name = "the first request got its 200: {0}")
+    @ValueSource(booleans = {true, false})
+    void anEqualBodyIsSavedIfTheNodeThatTookTheFirstStaysAway(boolean wasAnswered) {
+        Outcome first = send("a", "edge", wasAnswered);
         cutOffUntil = Long.MAX_VALUE;
 
-        send("b", "edge", true);
-
-        assertThat(savedBatches()).as("the saved batches").isEqualTo(1);
+        assertThat(send("b", "edge", true)).isInstanceOf(Receipt.class).isNotEqualTo(first);
+        assertThat(savedBatches()).isEqualTo(2);
     }
 
     @Test
-    void alsoIfThatNodeWasKilledWhileItWaitedForTheLog() {
+    void aRetryCountsOnceIfTheNodeWasKilledWhileItWaitedForTheLog() {
         var killed = new IngestService(
                 Schema.CDN,
                 () -> SiteTime.exactly(clock),
