@@ -53,8 +53,6 @@ import skycube.site.log.PeerSchemas;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.port.NodeInfoExchange;
 import skycube.site.log.port.NodeTls;
-import skycube.site.log.state.HubCheckResults;
-import skycube.site.log.state.RestoredLogVerdict;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
@@ -135,7 +133,8 @@ final class SiteNode {
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
         // A fleet that this log's schema does not fit is forged, and says nothing about where the site stands.
         var standing = new FleetStandingCheck(
-                node.site().name(),
+                node.site().layout(),
+                log::hubCheckResults,
                 () -> log.catalog()
                         .fleet()
                         .filter(fleet -> fleet.conflictWith(firstSchema).isEmpty()),
@@ -168,10 +167,7 @@ final class SiteNode {
         repeat("early-records", Duration.ofSeconds(10), () -> earlyRecords.check(member().since()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
-            long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
-            HubCheckResults checks = uplink.checksOfLog(log.hubCheckResults());
-            log.note(checks.with(
-                    new HubCheckResults(regionsKnownThrough, uplink.schemaConflict(), 0, RestoredLogVerdict.NONE)));
+            log.note(uplink.checksOfLog(log.hubCheckResults(), log.figures().sealedBefore()));
             log.onStartFollowed(uplink.followedStart());
             cube.follow(log.leadersPanes());
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {

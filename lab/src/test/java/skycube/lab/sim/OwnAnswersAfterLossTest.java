@@ -11,7 +11,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedSite;
-import skycube.testing.KnownBug;
 import skycube.wire.FleetSite;
 
 /** A site is backed up at second 20 and runs until second 45. What does its log then say of its own answers? */
@@ -102,13 +101,23 @@ class OwnAnswersAfterLossTest {
     }
 
     @Test
-    @KnownBug(value = "it looks like a new site, which must answer while it is cut off", failsWith = "final")
-    void norOneThatReachesIntoItsLog() {
+    void aCutOffSiteOnEmptyFoldersCallsNoSpanFinalThatTheLostLogMayHaveHeld() {
         cutOff();
 
         runOn(new SimulatedLog());
 
         assertThat(mayBeFinal(new Span(at(30), at(55)))).as("final").isFalse();
+        assertThat(mayBeFinal(new Span(at(600), at(610))))
+                .as("records may lie ten minutes ahead")
+                .isFalse();
+        assertThat(mayBeFinal(new Span(at(700), at(710)))).isTrue();
+    }
+
+    @Test
+    void aNewSitesFirstSpansMayBeFinalOnceAHubHasFollowedIt() {
+        cutOff();
+
+        assertThat(mayBeFinal(KEPT)).isTrue();
     }
 
     private void cutOff() {

@@ -8,14 +8,18 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.world.SimulatedHubStore;
-import skycube.testing.KnownBug;
+import skycube.site.SiteLog;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
@@ -53,21 +57,31 @@ class SiteStandingTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a new site that is cut off looks like one that is not yet built",
-            failsWith = "the time from which it counts")
-    void aNewSiteThatNoHubHasHeardCountsFromWhenItBeganToConfirmRecords() {
+    void aNewSiteConfirmsNoRecordWhileItsSinceCanStillBeMovedLater() {
         FleetSite added = addN0(at(60));
         hubs.separate("n0", "east", "west");
-        put(added.withTimes(at(90), Long.MAX_VALUE));
+        assertThat(put(added.withTimes(at(90), Long.MAX_VALUE))).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.runUntil(70);
+
+        assertThat(saveAtN0(at(70)))
+                .as("a receipt for a record that no final would count")
+                .isEmpty();
+
+        hubs.join("n0", "east", "west");
         hubs.runUntil(100);
 
-        assertThat(hubs.world().sites().getLast().catalog().fleet())
-                .as("so it goes by its file")
-                .isEmpty();
-        assertThat(hubs.hub(EAST).fleet().site("n0").orElseThrow().since())
-                .as("the time from which it counts")
-                .isEqualTo(at(60));
+        assertThat(saveAtN0(at(100))).isPresent();
+    }
+
+    @Test
+    void aNewSiteThatConfirmsRecordsKeepsItsSinceAndGoesOnWhileItIsCutOff() {
+        FleetSite added = addN0(at(200));
+        hubs.run(20);
+        hubs.separate("n0", "east", "west");
+        hubs.run(20);
+
+        assertThat(saveAtN0(at(200))).isPresent();
+        assertThat(put(added.withTimes(at(300), Long.MAX_VALUE))).asString().contains("has reported already");
     }
 
     @Test
@@ -221,6 +235,13 @@ class SiteStandingTest {
         hubs.run(15);
         hubs.world().addSite(added, file);
         return hubs.hub(EAST).fleet().site("n0").orElseThrow();
+    }
+
+    private Optional<SiteLog.Receipt> saveAtN0(long time) {
+        Batch batch = new BatchBuilder(Schema.CDN)
+                .add(time, "a.example", "/", 200, 1, 1)
+                .build();
+        return hubs.world().sites().getLast().save(null, batch);
     }
 
     private FleetSite s2() {

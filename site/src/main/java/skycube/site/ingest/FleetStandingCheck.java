@@ -11,6 +11,8 @@ import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
+import skycube.site.log.state.HubCheckResults;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
@@ -18,11 +20,13 @@ import skycube.wire.FleetSite;
  * Passes batches on to the log, unless the site cannot tell whether their records will count. Their producer keeps those, and asks again.
  * {@link ServicePeriodCheck} deals with the records that surely do not count.
  *
+ * @param inFile the site as this node's topology has it
  * @param fleet the newest version that the site has heard of
  * @param proposedRetirements by site, the earliest {@code until} that the next version may have
  */
 public record FleetStandingCheck(
-        String site,
+        ClusterLayout.Site inFile,
+        Supplier<HubCheckResults> hubChecks,
         Supplier<Optional<Fleet>> fleet,
         Supplier<Map<String, Long>> proposedRetirements,
         Function<Submission, CompletableFuture<Outcome>> log) {
@@ -33,15 +37,32 @@ public record FleetStandingCheck(
                 : log.apply(submission);
     }
 
-    private Optional<String> doubtAbout(Submission submission) {
+    /**
+     * Whether the site has a {@code since} that the hubs may still move later. They take a site that has never reported for one that is not
+     * built yet, so no final would count what it had confirmed meanwhile.
+     */
+    public static boolean mayBePostponed(ClusterLayout.Site inFile, Optional<Fleet> fleet, HubCheckResults hubChecks) {
+        long since = fleet.flatMap(known -> known.site(inFile.name()))
+                .map(FleetSite::since)
+                .orElse(inFile.since());
+        return since != Long.MIN_VALUE && !hubChecks.hasHeardAHub();
+    }
 
-        if (!(fleet.get().orElse(null) instanceof Fleet present)) {
-            return Optional.empty(); // A new site saves records while it is cut off.
-        }
-        if (!(present.site(site).orElse(null) instanceof FleetSite member)) {
+    private Optional<String> doubtAbout(Submission submission) {
+        String site = inFile.name();
+        Optional<Fleet> known = fleet.get();
+        Optional<FleetSite> listed = known.flatMap(present -> present.site(site));
+        if (known.isPresent() && listed.isEmpty()) {
             return Optional.of(
                     "the fleet has no site named %1$s, so no answer would count its records. Add it with `skycube apply site %1$s`"
                             .formatted(site));
+        }
+        if (mayBePostponed(inFile, known, hubChecks.get())) {
+            return Optional.of("this site has a `since`, and no hub has followed its log yet, so it cannot tell whether"
+                    + " answers would count these records. Keep them, and check the site's links to the hubs");
+        }
+        if (!(listed.orElse(null) instanceof FleetSite member)) {
+            return Optional.empty(); // A founding site saves records before it has reached a hub.
         }
         return Optional.ofNullable(proposedRetirements.get().get(site))
                 .filter(until -> until < member.until() && until <= latestBookingOf(submission))

@@ -20,6 +20,7 @@ import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.HubCheckResults;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
@@ -277,30 +278,19 @@ public final class Uplink implements Endpoint {
     }
 
     /**
-     * The site has every change of region that holds from the returned time or an earlier one, since hubs agree on a region
-     * before it holds. The uplink goes on to find that out for the given time. Any thread may ask.
+     * Returns what the hubs have told this node of the log, for the log to add to what it has stored. The uplink goes on to ask the hubs
+     * whether the catalog has every change of region up to the sealed time. Any thread may ask.
      */
-    public long confirmRegions(long sealedTime) {
+    public HubCheckResults checksOfLog(HubCheckResults stored, long sealedTime) {
         sealedBefore = sealedTime;
-        return regionsKnownThrough;
-    }
-
-    /**
-     * Takes the hubs' checks that the site's log has stored. Returns those that it should add, of its starts on disks that may be old. Any
-     * thread may ask.
-     */
-    public HubCheckResults checksOfLog(HubCheckResults stored) {
-        return restoredLog.findings(stored);
+        // This is read first, so that a hub's refusal is never stored later than the news that a hub was heard.
+        var heard = new HubCheckResults(regionsKnownThrough, schemaConflict, 0, RestoredLogVerdict.NONE);
+        return restoredLog.findings(stored).with(heard);
     }
 
     /** The id of the newest start on disks that may be old since which a hub has shared its catalog and followed the log, or 0. Any thread may ask. */
     public long followedStart() {
         return restoredLog.followedStart();
-    }
-
-    /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */
-    public Optional<String> schemaConflict() {
-        return schemaConflict;
     }
 
     private void noteSchema(Catalog.Entry entry) {

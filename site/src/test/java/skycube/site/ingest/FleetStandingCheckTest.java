@@ -18,6 +18,8 @@ import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Submission;
+import skycube.site.log.state.HubCheckResults;
+import skycube.site.log.state.RestoredLogVerdict;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMotion;
@@ -36,6 +38,20 @@ class FleetStandingCheckTest {
 
     private VoterState votes = new VoterState();
     private Optional<Fleet> fleet = Optional.empty();
+    private HubCheckResults hubChecks = HubCheckResults.NONE;
+    private long sinceInFile = Long.MIN_VALUE;
+
+    @Test
+    void aSiteWithASinceSavesNothingUntilAHubHasFollowedItsLog() throws IOException {
+        sinceInFile = NOW - 1_000;
+        assertThat(reachesLog("fra", NOW)).isFalse();
+
+        fleet = Optional.of(FOUNDED.with(FOUNDED.sites().getFirst().withTimes(sinceInFile, Long.MAX_VALUE)));
+        assertThat(reachesLog("fra", NOW)).isFalse();
+
+        hubChecks = new HubCheckResults(NOW, Optional.empty(), 0, RestoredLogVerdict.NONE);
+        assertThat(reachesLog("fra", NOW)).isTrue();
+    }
 
     @Test
     void aSiteSavesRecordsUntilItHearsOfAFleetThatLacksIt() throws IOException {
@@ -89,7 +105,8 @@ class FleetStandingCheckTest {
         byte[] line = GOOD.replaceFirst("\"ts\":\\d+", "\"ts\":" + time).getBytes(UTF_8);
         ParsedBody parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(line), NOW);
         var check = new FleetStandingCheck(
-                site,
+                new ClusterLayout.Site(new SiteLocation(site, "europe"), "east", sinceInFile, Long.MAX_VALUE),
+                () -> hubChecks,
                 () -> fleet,
                 () -> fleet.map(votes::retirementsProposedAfter).orElse(Map.of()),
                 _ -> new CompletableFuture<>());

@@ -224,7 +224,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     }
 
     HubCheckResults checksOfLog() {
-        return requireNonNull(uplink).checksOfLog(state.hubCheckResults());
+        return requireNonNull(uplink).checksOfLog(state.hubCheckResults(), state.sealedBefore());
     }
 
     long neededFrom() {

@@ -11,6 +11,7 @@ import skycube.site.LeaseRequest;
 import skycube.site.Retention;
 import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
+import skycube.site.ingest.FleetStandingCheck;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
@@ -113,7 +114,10 @@ public final class SimulatedSite {
 
     /** Empty if the site cannot save just now. */
     public Optional<SiteLog.Receipt> save(SiteLog.Submission submission) {
-        if (reign == null || leader().isEmpty()) {
+        if (reign == null
+                || leader().isEmpty()
+                || FleetStandingCheck.mayBePostponed(
+                        layout, catalog().fleet(), log.state().hubCheckResults())) {
             return Optional.empty();
         }
         var outcome = commit(new Command.Save(submission, new byte[0]));

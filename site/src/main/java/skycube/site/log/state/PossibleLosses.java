@@ -29,9 +29,12 @@ public record PossibleLosses(HubCheckResults checks, LogHistory history, Catalog
                 || mayBeOfAnEarlierLog(span);
     }
 
-    /** Only a hub can tell a new site from one that has lost all three folders. */
+    /**
+     * Only a hub can tell a new site from one that has lost all three folders. The lost log ended before this one began, but it may have held
+     * records whose {@code ts} lay ahead.
+     */
     private boolean mayBeOfAnEarlierLog(Span span) {
-        return !checks.hasHeardAHub() && span.end() <= history.createdMillis();
+        return !checks.hasHeardAHub() && span.start() < history.createdMillis() + FleetSite.MAX_AHEAD_MILLIS;
     }
 
     /** The lost records were booked after the last seal that is left, and at most as far ahead as a site allows. */
