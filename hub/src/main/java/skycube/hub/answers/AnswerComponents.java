@@ -14,6 +14,7 @@ import skycube.hub.links.AnswerMessageListener;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.TailRoutes;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
 import skycube.wire.Fleet;
@@ -30,6 +31,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** Tidying goes through all plans, so it is rarer with thousands of them. */
     private static final long TIDY_MILLIS_PER_PLAN = 1;
 
+    private final Store store;
     private final LinkState links;
     private final FinalAnswerStore finals;
     private final WindowStore windowStore;
@@ -59,6 +61,7 @@ public final class AnswerComponents implements AnswerMessageListener {
             ClaimSender claims) {
         this.claims = claims;
         this.links = links;
+        store = parts.store();
         SiteOrders orders = links.sites()::ordersTo;
         var budget = new EvaluationBudget(parts.capacity());
         clock = new AnswerClock(links.sites().time(), this::onTimeCorrected);
@@ -89,7 +92,8 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** Call it once, with the queries that the store has. */
     public void onStart(List<QueryDefinition> queries, Now now) {
         Fleet fleet = knowledge.fleet().present();
-        sharedPlans.onNewFingerprint(new LegacyOpenWindowsMigration(windowStore, fleet, now)::carryOver);
+        var openWindows = new LegacyOpenWindowsMigration(windowStore, fleet, now);
+        sharedPlans.setMigration(new LegacyFinalsMigration(store, finals, openWindows::carryOver)::copyTo);
         sharedPlans.update(List.of(), queries);
         windowStore.addNullCounts(sharedPlans::shapeOf);
         expiry.noteEarlierDeletions(fleet.finalsMillis(), now);

@@ -46,7 +46,7 @@ public final class AnswerReader {
             QueryDefinition definition, OptionalLong from, @Nullable String after, AnswerFollower follower) {
         AnswerProvenance revision = after == null ? null : AnswerProvenance.parse(after);
         Optional<LiveQueryState> query = sharedPlans.query(definition);
-        query.ifPresent(found -> found.follow(follower, from, revision, clock.time()));
+        query.ifPresent(found -> Subscription.begin(found, finals, follower, from, revision, clock.time()));
         return query.isPresent();
     }
 

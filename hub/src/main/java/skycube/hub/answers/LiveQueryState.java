@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,7 +16,6 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
-import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.QuerySuspension;
 import skycube.wire.QueryDefinition;
 
@@ -49,8 +47,7 @@ final class LiveQueryState {
     private final QueryDefinition definition;
     private final SharedPlan sharedPlan;
     private final FinalAnswerStore finals;
-    private final List<Subscription> subscriptions = new ArrayList<>();
-    /** The newest window whose final answer was copied. A new follower is shown no older final unless it asks. */
+    private final List<QueryFollower> subscriptions = new ArrayList<>();
     private Optional<Span> newestCopy = Optional.empty();
 
     private final AnswerCache answerCache = new AnswerCache();
@@ -129,7 +126,7 @@ final class LiveQueryState {
                                 .toList()));
     }
 
-    private Stream<PendingAnswer> pendingAnswers() {
+    Stream<PendingAnswer> pendingAnswers() {
         return sharedPlan.pendingAnswers().values().stream()
                 .filter(pending -> windows().has(pending.window()));
     }
@@ -257,17 +254,15 @@ final class LiveQueryState {
         return sharedPlan.pendingAnswers().containsKey(window) || !isOver(window) ? sharedPlan.open(window) : null;
     }
 
-    void follow(AnswerFollower follower, OptionalLong from, @Nullable AnswerProvenance after, long time) {
-        var subscription = new Subscription(this, finals, follower, from, after, time);
+    void addFollower(QueryFollower subscription) {
         subscriptions.add(subscription);
         sharedPlan.onFollowersChanged(this);
         sharedPlan.wake();
-        follower.onBegin(neededFrom());
-        if (from.isEmpty()) {
-            newestCopy.ifPresent(follower::onCopied);
-            newestFinal(time).ifPresent(answer -> subscription.show(AnswerVersion.ofFinal(answer)));
-            pendingAnswers().forEach(subscription::showCurrent);
-        }
+    }
+
+    /** The newest window whose final answer was copied. A new follower is shown no older final unless it asks. */
+    Optional<Span> newestCopy() {
+        return newestCopy;
     }
 
     /** Lets every follower be shown the windows that have begun by then, which may have been final before it came. */
@@ -282,7 +277,7 @@ final class LiveQueryState {
         }
         answerCache.poll(hasFollowers(), now);
         boolean owesMore = false;
-        for (Subscription subscription : subscriptions) {
+        for (QueryFollower subscription : subscriptions) {
             owesMore |= subscription.serve(now);
         }
         return owesMore;
@@ -321,7 +316,7 @@ final class LiveQueryState {
         return finals.has(sharedPlan.plan().fingerprint(), window) || hasGivenUp(window);
     }
 
-    private Optional<Answer> newestFinal(long time) {
+    Optional<Answer> newestFinal(long time) {
         long newest = windows().endingAfter(time).first() - windows().slide();
         return LongStream.iterate(
                         newest,

@@ -73,7 +73,7 @@ public final class SharedPlans implements KnownViews {
     private Fleet fleet;
     private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
-    private BiConsumer<LiveQueryState, View> onNewFingerprint = (_, _) -> {};
+    private BiConsumer<LiveQueryState, Schema> migration = (_, _) -> {};
 
     SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
         dueQueue = new DueQueue<>(thread);
@@ -84,9 +84,9 @@ public final class SharedPlans implements KnownViews {
         this.finals = finals;
     }
 
-    /** The listener hears once of each query that {@link LegacyFinalsMigration} migrates, and of its former view. */
-    void onNewFingerprint(BiConsumer<LiveQueryState, View> listener) {
-        onNewFingerprint = listener;
+    /** It is run once for each query whose progress was stored by a release without nulls. */
+    void setMigration(BiConsumer<LiveQueryState, Schema> next) {
+        migration = next;
     }
 
     Collection<SharedPlan> all() {
@@ -414,7 +414,7 @@ public final class SharedPlans implements KnownViews {
         long finalBefore = progress.signed();
         var query = new LiveQueryState(definition, sharedPlan, finals, finalBefore);
         if (progress.remaining() == 0) {
-            new LegacyFinalsMigration(store, finals, onNewFingerprint).copyTo(query, fleet.schema());
+            migration.accept(query, fleet.schema());
             store.write(List.of(progressOf(definition, finalBefore, false)));
         } else if (progress.flag() && progress.remaining() > 0) {
             noteInheritor(query);

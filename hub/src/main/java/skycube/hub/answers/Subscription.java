@@ -11,7 +11,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.model.AnswerFollower;
 
 /** One follower of one query: which windows it has yet to be shown, and from where it would have to resume. */
-final class Subscription {
+final class Subscription implements QueryFollower {
     /** It bounds the windows that one visit replays to a follower, or passes over. */
     private static final int WINDOWS_AT_ONCE = 16;
 
@@ -38,7 +38,7 @@ final class Subscription {
 
     private @Nullable AnswerProvenance after;
 
-    Subscription(
+    private Subscription(
             LiveQueryState query,
             FinalAnswerStore finals,
             AnswerFollower follower,
@@ -58,18 +58,37 @@ final class Subscription {
         follower.onSettled(unsettled.first());
     }
 
-    AnswerFollower follower() {
+    /** Has the follower shown the query's answers from that window on, or else the newest final one and all that are open. */
+    static void begin(
+            LiveQueryState query,
+            FinalAnswerStore finals,
+            AnswerFollower follower,
+            OptionalLong from,
+            @Nullable AnswerProvenance after,
+            long time) {
+        var subscription = new Subscription(query, finals, follower, from, after, time);
+        query.addFollower(subscription);
+        follower.onBegin(query.neededFrom());
+        if (from.isEmpty()) {
+            query.newestCopy().ifPresent(follower::onCopied);
+            query.newestFinal(time).ifPresent(answer -> subscription.show(AnswerVersion.ofFinal(answer)));
+            query.pendingAnswers().forEach(subscription::showCurrent);
+        }
+    }
+
+    @Override
+    public AnswerFollower follower() {
         return follower;
     }
 
-    /** Shows a new answer, unless the replay has yet to get to its window. */
-    void publish(AnswerVersion shown) {
+    @Override
+    public void publish(AnswerVersion shown) {
         if (!awaitsReplay(shown.answer().window())) {
             show(shown);
         }
     }
 
-    void show(AnswerVersion shown) {
+    private void show(AnswerVersion shown) {
         Span window = shown.answer().window();
         if (window.start() < from || query.hasRenounced(window)) {
             return;
@@ -92,17 +111,17 @@ final class Subscription {
     }
 
     /** Shows the window's present answer, or has one made. */
-    void showCurrent(PendingAnswer pending) {
+    private void showCurrent(PendingAnswer pending) {
         pending.answer().current().ifPresentOrElse(this::show, pending::touch);
     }
 
-    /** Lets it be shown the windows that have begun by then, which may have been final before it came. */
-    void extendReplay(long time) {
+    @Override
+    public void extendReplay(long time) {
         replayUpTo = Math.max(replayUpTo, time);
     }
 
-    /** Shows it some more of what it is owed. Returns whether there may be more. */
-    boolean serve(Now now) {
+    @Override
+    public boolean serve(Now now) {
         long settledBefore = unsettled.first();
         for (int shown = 0; hasReleasedFinal() && shown < WINDOWS_AT_ONCE; shown++) {
             showPresent(query.windows().window(withheldFinals.removeFirst()));

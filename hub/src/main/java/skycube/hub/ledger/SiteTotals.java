@@ -314,7 +314,7 @@ public final class SiteTotals {
     }
 
     /** Fills these empty totals from those of a release without nulls, so every count of nulls is 0. It leaves out the coarse totals. */
-    void widenFrom(SiteTotals narrow, LegacyTotalsMapping mapping) {
+    void widenFrom(SiteTotals narrow, TotalsMapping mapping) {
         take(narrow.status());
         if (!mapping.keepsPlaces()) {
             splits = Map.of();

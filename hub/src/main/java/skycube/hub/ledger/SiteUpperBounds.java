@@ -201,7 +201,7 @@ final class SiteUpperBounds {
     }
 
     /** See {@link SiteTotals#widenFrom}. */
-    void widenFrom(SiteUpperBounds narrow, LegacyTotalsMapping mapping) {
+    void widenFrom(SiteUpperBounds narrow, TotalsMapping mapping) {
         lastWithheld = narrow.withheld() instanceof Withheld old
                 ? new Withheld(
                         mapping.apply(old.caps()),

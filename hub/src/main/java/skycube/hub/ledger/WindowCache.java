@@ -155,17 +155,17 @@ final class WindowCache {
     void addNullCounts(LongFunction<Optional<ViewShape>> shapeOfView) {
         outdated.stream()
                 .filter(id -> slots.get(id) instanceof Slot slot && slot.shape != null && mayNeedNullCounts(slot.shape))
-                .forEach(id -> rewrite(id, shapeOfView.apply(id.view()).map(LegacyTotalsMapping::inPlace)));
+                .forEach(id -> rewrite(id, shapeOfView.apply(id.view()).map(TotalsMapping::inPlace)));
         outdated.clear();
     }
 
     /** Likewise for one view, whose totals may have other places now. */
-    void rearrange(long view, LegacyTotalsMapping mapping) {
+    void rearrange(long view, TotalsMapping mapping) {
         outdated.stream().filter(id -> id.view() == view).forEach(id -> rewrite(id, Optional.of(mapping)));
         outdated.removeIf(id -> id.view() == view);
     }
 
-    private void rewrite(WindowId id, Optional<LegacyTotalsMapping> mapping) {
+    private void rewrite(WindowId id, Optional<TotalsMapping> mapping) {
         if (find(id) instanceof WindowTotals narrow) {
             var changes = new ArrayList<Store.Change>();
             if (mapping.isPresent() && narrow.rewriteAs(mapping.get(), stepBytes, changes::add)) {

@@ -148,7 +148,7 @@ public final class WindowStore {
     }
 
     /** Gives a view that no site has reported yet the totals and the coverage of another. Call it at the start, before {@link #addNullCounts}. */
-    public void copyView(long from, long to, LegacyTotalsMapping mapping) {
+    public void copyView(long from, long to, TotalsMapping mapping) {
         copyUnlessReported(from, to);
         windowCache.rearrange(to, mapping);
     }

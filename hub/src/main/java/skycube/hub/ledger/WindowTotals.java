@@ -186,7 +186,7 @@ final class WindowTotals {
     }
 
     /** Replaces the entries by the same totals with counts of nulls. Returns false if that shape differs otherwise, or they are too large. */
-    boolean rewriteAs(LegacyTotalsMapping mapping, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
+    boolean rewriteAs(TotalsMapping mapping, long maxSiteTotalsBytes, Consumer<Store.Change> changes) {
         if (!mapping.fits(shape) || !bySite.all().allMatch(site -> site.fitsIn(maxSiteTotalsBytes))) {
             return false;
         }

@@ -59,6 +59,7 @@ final class LegacyFinalsMigrationTest {
     private void startHub() {
         var plans = new SharedPlans(
                 Fleet.draft(LAYOUT, 1).founded(0), store, finals, new SiteNumbers(new HubThread()), new HubThread());
+        plans.setMigration(new LegacyFinalsMigration(store, finals, (_, _) -> {})::copyTo);
         plans.update(List.of(), List.of(QUERY));
     }
 

@@ -130,7 +130,11 @@ final class LegacyOpenWindowsMigrationTest {
         Fleet fleet = Fleet.draft(LAYOUT, 1).founded(0);
         var plans = new SharedPlans(
                 fleet, store, new FinalAnswerStore(store), windows.synced().siteNumbers(), new HubThread());
-        plans.onNewFingerprint(new LegacyOpenWindowsMigration(windows, fleet, NOW)::carryOver);
+        plans.setMigration(
+                new LegacyFinalsMigration(
+                        store,
+                        new FinalAnswerStore(store),
+                        new LegacyOpenWindowsMigration(windows, fleet, NOW)::carryOver)::copyTo);
         plans.update(
                 List.of(), List.of(new QueryDefinition(QUERY_ID, "sized", sql, MINUTES, 5_000, false, "", 0, false)));
         return windows;
