@@ -24,7 +24,7 @@ import skycube.app.http.Json;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
-import skycube.hub.answers.CompactProvenanceCodec;
+import skycube.hub.answers.revisions.CompactProvenanceCodec;
 import skycube.hub.model.Answer;
 import skycube.outer.OuterSqlRunner;
 import skycube.sql.Row;

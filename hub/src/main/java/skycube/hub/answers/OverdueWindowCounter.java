@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.BacklogForecast;
 import skycube.hub.model.SiteNumbers;

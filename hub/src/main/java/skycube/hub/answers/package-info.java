@@ -1,6 +1,5 @@
 /**
- * Makes and serves the answers of the catalog's queries. Queries with equal plans share a {@code SharedPlan}. Each of
- * its windows is a {@code PendingAnswer} until its answer is final and goes to the {@code FinalAnswerStore}. {@code
- * AnswerComponents} is the way in.
+ * Makes and serves the answers of the catalog's queries. {@code AnswerComponents} is the way in, and puts together the
+ * packages below this one. {@code AnswerScheduler} decides when each window is worked on.
  */
 package skycube.hub.answers;

@@ -11,7 +11,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.answers.AnswerComponents;
-import skycube.hub.answers.SharedPlans;
+import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.CostlyViews;
-import skycube.hub.answers.SharedPlans;
+import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.SiteReceiverRegistry;
 import skycube.hub.model.StandingQuery;
 import skycube.wire.QueryDefinition;

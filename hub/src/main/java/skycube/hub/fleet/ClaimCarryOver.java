@@ -9,6 +9,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.claims.SentClaims;
 import skycube.hub.links.LinkComponents;
+import skycube.hub.migration.LegacyFinalClaims;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage.Consent;
 import skycube.wire.FleetSite;

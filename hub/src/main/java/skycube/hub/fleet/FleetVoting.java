@@ -7,6 +7,7 @@ import skycube.hub.answers.AnswerComponents;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.links.PeerAnnouncement;
+import skycube.hub.migration.LegacyFinalClaims;
 import skycube.hub.model.CatalogSigner;
 import skycube.hub.model.HubDependencies;
 import skycube.wire.Fleet;

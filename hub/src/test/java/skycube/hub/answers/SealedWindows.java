@@ -5,6 +5,7 @@ import java.util.Optional;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.ledger.WindowStore;
 import skycube.wire.Frame;
 import skycube.wire.FrameChainId;
@@ -12,11 +13,11 @@ import skycube.wire.FrameMessage.Progress;
 import skycube.wire.Report;
 
 /** Makes the frame in which the site fra reports a whole window at once. */
-final class SealedWindows {
+public final class SealedWindows {
     private SealedWindows() {}
 
     /** Each group has one record, and a name of that prefix and its number. */
-    static WindowStore.Arrival of(SharedPlan sharedPlan, Span window, int groups, String prefix) {
+    public static WindowStore.Arrival of(SharedPlan sharedPlan, Span window, int groups, String prefix) {
         PartialTotals totals = PartialTotals.empty(sharedPlan.shape());
         for (int group = 0; group < groups; group++) {
             totals.groups().merge(totals.groups().row(new GroupKeyBuilder().text(prefix + group)), 0, 1);

@@ -4,7 +4,7 @@ import skycube.hub.model.CatalogSigner;
 import skycube.wire.EntryProof;
 
 /** For the parts of a hub that has no catalog. */
-final class UnusedKeys implements CatalogSigner {
+public final class UnusedKeys implements CatalogSigner {
     @Override
     public long authority() {
         return 1;

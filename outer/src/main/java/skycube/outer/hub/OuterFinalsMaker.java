@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
-import skycube.hub.answers.DerivedResultStore;
+import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.wire.QueryDefinition;

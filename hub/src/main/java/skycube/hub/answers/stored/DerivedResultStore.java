@@ -1,0 +1,97 @@
+package skycube.hub.answers.stored;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
+import skycube.hub.model.ResultStore;
+import skycube.hub.model.Store;
+import skycube.sql.Plan;
+
+/**
+ * Stores what the layer above the hub has computed from final answers. Each result lies beside one of those answers, and expires with
+ * it. It is safe for any thread.
+ *
+ * <pre>
+ * block 0   the number of further blocks, and then the first block's bytes. It is written last, so a result is there whole or not at all
+ * block n   its bytes
+ * </pre>
+ */
+public final class DerivedResultStore implements ResultStore {
+    /** More than this beside one answer is not copied, so the other hub computes it again. */
+    private static final int MAX_COPIED_BYTES = 16 << 20;
+
+    private final FinalAnswerStore finals;
+    private volatile ObjLongConsumer<Span> listener = (_, _) -> {};
+
+    DerivedResultStore(FinalAnswerStore finals) {
+        this.finals = finals;
+    }
+
+    /** The hub's thread tells the listener the window and the plan's fingerprint of each final answer that it has made or copied. */
+    public void onNewFinal(ObjLongConsumer<Span> newListener) {
+        listener = newListener;
+    }
+
+    /** The plan's final answer, if the hub has it. It does not name the sites that are written off. */
+    public Optional<Answer> finalOf(Plan plan, Span window) {
+        return finals.get(plan, window, List.of());
+    }
+
+    @Override
+    public Optional<List<byte[]>> get(Address address) {
+        byte[] first = finals.derivedBlock(address, 0);
+        if (first == null) {
+            return Optional.empty();
+        }
+        var in = new ByteReader(first);
+        long further = in.varint();
+        var blocks = new ArrayList<>(List.of(in.bytes()));
+        while (blocks.size() <= further && finals.derivedBlock(address, blocks.size()) instanceof byte[] block) {
+            blocks.add(block);
+        }
+        return blocks.size() > further ? Optional.of(blocks) : Optional.empty();
+    }
+
+    @Override
+    public void put(Address address, List<byte[]> blocks) {
+        for (int block = 1; block < blocks.size(); block++) {
+            finals.putDerivedBlock(address, block, blocks.get(block));
+        }
+        finals.putDerivedBlock(
+                address,
+                0,
+                new ByteWriter()
+                        .varint(blocks.size() - 1L)
+                        .bytes(blocks.getFirst())
+                        .toArray());
+    }
+
+    /** All blocks beside that answer, for the other hub: for each, the end of its key and its bytes. It is empty if there are none, or too many. */
+    public byte[] export(long plan, Span window) {
+        var out = new ByteWriter();
+        finals.scanDerived(plan, window, (keyEnd, block) -> {
+            if (out.size() <= MAX_COPIED_BYTES) {
+                out.bytes(keyEnd).bytes(block);
+            }
+        });
+        return out.size() <= MAX_COPIED_BYTES ? out.toArray() : new byte[0];
+    }
+
+    /** Stores the other hub's {@link #export} in one write. This hub must lack that answer, and so cannot have shown a result of it. */
+    public void adopt(long plan, Span window, byte[] exported) {
+        var blocks = new ArrayList<Store.Change>();
+        for (var in = new ByteReader(exported); in.remaining() > 0; ) {
+            blocks.add(new Store.Put(FinalAnswerStore.derivedKey(plan, window, in.bytes()), in.bytes()));
+        }
+        finals.put(window, blocks);
+    }
+
+    public void announce(long plan, Span window) {
+        listener.accept(window, plan);
+    }
+}

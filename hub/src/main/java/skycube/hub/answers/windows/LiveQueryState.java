@@ -1,0 +1,355 @@
+package skycube.hub.answers.windows;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.cube.WindowSeries;
+import skycube.hub.answers.revisions.AnswerVersion;
+import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.model.Answer;
+import skycube.hub.model.QuerySuspension;
+import skycube.wire.QueryDefinition;
+
+/** Tracks one live query: which of its windows have been opened as pending answers, and who follows it. */
+public final class LiveQueryState {
+    /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
+    private static final long RECENT_MILLIS = 600_000;
+
+    private static final int OLD_AT_ONCE = 64;
+    private static final int SPARE_VERDICTS = 4;
+
+    /**
+     * Windows that only wait for an absent site leave room for older ones, until this many are open for each query. Each takes
+     * under a kilobyte.
+     */
+    private static final int MAX_OPEN = 4_096;
+
+    /** It bounds the work of one turn, however far the time has leapt ahead. */
+    private static final int COMING_AT_ONCE = 500;
+
+    /** While it is not confirmed that a window has begun, it is opened only if fewer than this are open for each query. */
+    private static final int MAX_UNCONFIRMED = 256;
+
+    private static final int LOOK_BACK_WINDOWS = 1_000;
+
+    /** A look back lives an hour at most, and its reader may then still page through the answer. */
+    private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
+
+    private final QueryDefinition definition;
+    private final SharedPlan sharedPlan;
+    private final FinalAnswerStore finals;
+    private final List<QueryFollower> subscriptions = new ArrayList<>();
+    private Optional<Span> newestCopy = Optional.empty();
+
+    private final AnswerCache answerCache = new AnswerCache();
+
+    /** What the store says of the windows lately asked about, so that showing an answer reads no disk. */
+    private final Map<Span, Boolean> givenUp = new HashMap<>();
+
+    /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
+    private WindowSeries old;
+
+    private @Nullable WindowSeries coming;
+    private long recentFrom = Long.MAX_VALUE;
+    /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
+    private long oldBefore;
+
+    /** When this process first opened the query's windows, or last found that its time had been wrong. */
+    private long startedAt = Long.MIN_VALUE;
+    /** Its windows that ended by this time stay expired, whatever the retention is now. */
+    private long expiredBy;
+
+    /** @param finalBefore all windows that start before this are final */
+    LiveQueryState(QueryDefinition definition, SharedPlan sharedPlan, FinalAnswerStore finals, long finalBefore) {
+        this.definition = definition;
+        this.sharedPlan = sharedPlan;
+        this.finals = finals;
+        old = definition.windows().startingFrom(finalBefore);
+    }
+
+    public QueryDefinition definition() {
+        return definition;
+    }
+
+    public SharedPlan sharedPlan() {
+        return sharedPlan;
+    }
+
+    public WindowSeries windows() {
+        return definition.windows();
+    }
+
+    public Span firstWindow() {
+        return windows().window(windows().first());
+    }
+
+    public AnswerCache answerCache() {
+        return answerCache;
+    }
+
+    boolean hasFollowers() {
+        return !subscriptions.isEmpty();
+    }
+
+    /** The start of the oldest window that may not be final. */
+    public long neededFrom() {
+        return oldestUnfinished(_ -> true);
+    }
+
+    /** The start of the oldest window for which the sites must keep what they have. */
+    long keptAtSitesFrom() {
+        return oldestUnfinished(pending -> pending.suspension().isEmpty());
+    }
+
+    /** Present while any of its windows is suspended. */
+    Optional<QuerySuspension> suspension() {
+        List<PendingAnswer> suspended = pendingAnswers()
+                .filter(pending -> pending.suspension().isPresent())
+                .limit(QuerySuspension.MOST_WINDOWS)
+                .toList();
+        return suspended.stream()
+                .findFirst()
+                .flatMap(PendingAnswer::suspension)
+                .map(cause -> new QuerySuspension(
+                        "this hub fails to evaluate it, which is a bug: " + cause,
+                        suspended.stream()
+                                .map(pending -> pending.window().start())
+                                .toList()));
+    }
+
+    public Stream<PendingAnswer> pendingAnswers() {
+        return sharedPlan.pendingAnswers().values().stream()
+                .filter(pending -> windows().has(pending.window()));
+    }
+
+    private long oldestUnfinished(Predicate<PendingAnswer> counts) {
+        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
+        for (var open : sharedPlan.pendingAnswers().entrySet()) {
+            if (windows().has(open.getKey()) && counts.test(open.getValue())) {
+                return Math.min(open.getKey().start(), unopened);
+            }
+        }
+        return unopened;
+    }
+
+    /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
+    public WindowSeries keptWindows(long time) {
+        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - sharedPlan.finalsMillis());
+    }
+
+    /** Whether none of its answers has expired at that time, however old its window is. */
+    public boolean keepsAllAt(long time) {
+        return definition.createdAt() + sharedPlan.finalsMillis() > time;
+    }
+
+    public boolean hasUnopened(Span window) {
+        return (old.has(window) && window.start() < recentFrom) || (coming != null && coming.has(window));
+    }
+
+    /** An answer is kept from its window's end on, or from when it was asked for if that is later. */
+    public long expiresAt(Span window) {
+        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : sharedPlan.finalsMillis();
+        return Math.max(window.end() + sharedPlan.finalsMillis(), definition.createdAt() + afterAsking);
+    }
+
+    /** Whether the window ended before this process knew the query, and has expired, so that a new start would not open it. */
+    boolean isTooOldToRecover(Span window, long time) {
+        return window.end() <= startedAt && expiresAt(window) <= time;
+    }
+
+    /** Keeps the window's final answer from being deleted before {@link #expiresAt}. */
+    public void holdFinal(Span window) {
+        if (expiresAt(window) > window.end() + sharedPlan.finalsMillis()) {
+            finals.hold(sharedPlan.plan().fingerprint(), window, expiresAt(window));
+        }
+    }
+
+    /**
+     * @param confirmedTime windows that begin later are opened only while few are open
+     * @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them
+     */
+    public void openWindows(long time, long confirmedTime, long keptFrom) {
+        if (coming == null) {
+            coming = old.endingAfter(time - RECENT_MILLIS);
+            recentFrom = coming.first();
+            oldBefore = recentFrom;
+            startedAt = time;
+        }
+        for (int opened = 0;
+                coming.first() <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
+                opened++) {
+            open(coming.window(coming.first()));
+            coming = next(coming);
+        }
+        old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
+        for (long room = old.first() < recentFrom ? roomForOld() : 0; room > 0 && old.first() < recentFrom; room--) {
+            recentFrom -= old.slide();
+            sharedPlan.wake(); // If that window is final already, it leaves room for the next.
+            open(old.window(recentFrom));
+        }
+    }
+
+    boolean hasOldWindowsToOpen() {
+        return old.first() < recentFrom;
+    }
+
+    /** The start of the next window to begin, once {@link #openWindows} has run. */
+    long nextStart() {
+        return requireNonNull(coming).first();
+    }
+
+    /** Which windows are old, recent or yet to come was decided by a wrong time, so it is decided again as at a start. */
+    void onTimeCorrected() {
+        old = old.startingFrom(neededFrom());
+        coming = null;
+        recentFrom = Long.MAX_VALUE;
+    }
+
+    /** The verdict is stored, and lasts until the window expires. The caller syncs it before anybody hears of it. */
+    void giveUp(Span window) {
+        holdFinal(window);
+        finals.putGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
+        givenUp.put(window, true);
+        answerCache.remove(window.start());
+    }
+
+    public boolean hasGivenUp(Span window) {
+        if (givenUp.size() > 2 * sharedPlan.pendingAnswers().size() + SPARE_VERDICTS) {
+            givenUp.clear();
+        }
+        return givenUp.computeIfAbsent(
+                window, _ -> finals.isGivenUp(sharedPlan.plan().fingerprint(), window, definition.id()));
+    }
+
+    /** Finals of windows that ended by that time may have been deleted. A query that was added later has shown none. */
+    void onFinalsExpired(long time) {
+        expiredBy = !definition.isLookBack() && definition.createdAt() <= time ? time : 0;
+    }
+
+    public long expiredBy() {
+        return expiredBy;
+    }
+
+    /**
+     * Whether it shows nothing more of the window. A later query with the same plan may have it made again, but that
+     * answer can differ from one that this query has shown, as after a write-off.
+     */
+    public boolean hasRenounced(Span window) {
+        return window.end() <= expiredBy || hasGivenUp(window);
+    }
+
+    /** Null if the window is final or given up. */
+    public @Nullable PendingAnswer open(Span window) {
+        holdFinal(window);
+        return sharedPlan.pendingAnswers().containsKey(window) || !isOver(window) ? sharedPlan.open(window) : null;
+    }
+
+    public void addFollower(QueryFollower subscription) {
+        subscriptions.add(subscription);
+        sharedPlan.onFollowersChanged(this);
+        sharedPlan.wake();
+    }
+
+    /** The newest window whose final answer was copied. A new follower is shown no older final unless it asks. */
+    public Optional<Span> newestCopy() {
+        return newestCopy;
+    }
+
+    /** Lets every follower be shown the windows that have begun by then, which may have been final before it came. */
+    public void extendReplays(long time) {
+        subscriptions.forEach(subscription -> subscription.extendReplay(time));
+    }
+
+    /** Forgets the followers that have gone, and shows the others some of what they are owed. Returns whether more is. */
+    public boolean serveFollowers(Now now) {
+        if (subscriptions.removeIf(subscription -> !subscription.follower().isOpen())) {
+            sharedPlan.onFollowersChanged(this);
+        }
+        answerCache.poll(hasFollowers(), now);
+        boolean owesMore = false;
+        for (QueryFollower subscription : subscriptions) {
+            owesMore |= subscription.serve(now);
+        }
+        return owesMore;
+    }
+
+    void onCopied(Span window) {
+        givenUp.remove(window);
+        newestCopy = newestCopy.filter(newest -> newest.end() > window.end()).or(() -> Optional.of(window));
+        subscriptions.forEach(subscription -> subscription.follower().onCopied(window));
+    }
+
+    /** See {@code AnswerReader.ownFinalsFrom}. */
+    public long ownFinalsFrom() {
+        return Math.max(
+                sharedPlan.newFinalsFrom(),
+                newestCopy
+                        .map(copy -> copy.start() + windows().slide())
+                        .orElse(windows().first()));
+    }
+
+    void publish(AnswerVersion shown) {
+        subscriptions.forEach(subscription -> subscription.publish(shown));
+    }
+
+    public void disconnectFollowers() {
+        subscriptions.forEach(subscription -> subscription.follower().onDisconnect());
+    }
+
+    void end() {
+        subscriptions.forEach(subscription -> subscription.follower().onEnd());
+        subscriptions.clear();
+        sharedPlan.onFollowersChanged(this);
+    }
+
+    private boolean isOver(Span window) {
+        return finals.has(sharedPlan.plan().fingerprint(), window) || hasGivenUp(window);
+    }
+
+    public Optional<Answer> newestFinal(long time) {
+        long newest = windows().endingAfter(time).first() - windows().slide();
+        return LongStream.iterate(
+                        newest,
+                        start -> start >= windows().first(),
+                        start -> start - windows().slide())
+                .limit(LOOK_BACK_WINDOWS)
+                .mapToObj(windows()::window)
+                .filter(window -> !sharedPlan.pendingAnswers().containsKey(window))
+                .flatMap(window -> sharedPlan.finalAnswer(window, finals).stream())
+                .findFirst();
+    }
+
+    private boolean hasRoom() {
+        return sharedPlan.pendingAnswers().size()
+                < MAX_UNCONFIRMED * sharedPlan.queries().size();
+    }
+
+    private long roomForOld() {
+        Collection<PendingAnswer> opened = sharedPlan
+                .pendingAnswers()
+                .subMap(windows().window(recentFrom), windows().window(oldBefore))
+                .values();
+        boolean isCrowded = sharedPlan.pendingAnswers().size()
+                >= MAX_OPEN * sharedPlan.queries().size();
+        return OLD_AT_ONCE
+                - opened.stream()
+                        .filter(pending -> isCrowded || !pending.answer().isInArrears())
+                        .limit(OLD_AT_ONCE)
+                        .count();
+    }
+
+    private static WindowSeries next(WindowSeries series) {
+        return series.endingAfter(series.first() + series.length());
+    }
+}

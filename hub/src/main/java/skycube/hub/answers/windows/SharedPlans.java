@@ -1,0 +1,468 @@
+package skycube.hub.answers.windows;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.cube.View;
+import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
+import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.links.KnownViews;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.HubThread;
+import skycube.hub.model.QuerySuspension;
+import skycube.hub.model.SiteNumbers;
+import skycube.hub.model.SlidingPanePolicy;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+import skycube.sql.Plan;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.QueryDefinition;
+
+/**
+ * Compiles the catalog's queries, and indexes them by plan and by view. It notes on disk how far each query has become
+ * final.
+ */
+public final class SharedPlans implements KnownViews {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
+    private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
+
+    /** @param reportedAs the ids under which sites report the view */
+    public record PartView(Plan plan, long id, Set<Long> reportedAs) {}
+
+    private final Store store;
+    private final FinalAnswerStore finals;
+    /** Other threads read it too, to find a query's {@link AnswerCache}. */
+    private final SortedMap<Long, LiveQueryState> queries = new ConcurrentSkipListMap<>();
+
+    private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
+    private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
+    private final Map<Long, Long> savedProgress = new HashMap<>();
+    private final Set<SharedPlan> progressed = new LinkedHashSet<>();
+    /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
+    private final SortedMap<Long, QueryDefinition> unfit = new TreeMap<>();
+
+    /** See {@link SharedPlan#unconfirmedInheritors}. */
+    private final Set<LiveQueryState> inheritors = new LinkedHashSet<>();
+
+    private final Set<Long> shrunkViews = new HashSet<>();
+    private final SiteNumbers siteNumbers;
+    private final SiteSelection.Pool selections;
+    private final DueQueue<SharedPlan> dueQueue;
+    private Fleet fleet;
+    private long newQueriesFrom = Long.MAX_VALUE;
+    private long expiredBy;
+    private BiConsumer<LiveQueryState, Schema> migration = (_, _) -> {};
+
+    public SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
+        dueQueue = new DueQueue<>(thread);
+        this.siteNumbers = siteNumbers;
+        selections = new SiteSelection.Pool(siteNumbers);
+        this.fleet = fleet;
+        this.store = store;
+        this.finals = finals;
+    }
+
+    /** It is run once for each query whose progress was stored by a release without nulls. */
+    public void setMigration(BiConsumer<LiveQueryState, Schema> next) {
+        migration = next;
+    }
+
+    public Collection<SharedPlan> all() {
+        return byPlan.values();
+    }
+
+    public Collection<LiveQueryState> queries() {
+        return queries.values();
+    }
+
+    public DueQueue<SharedPlan> dueQueue() {
+        return dueQueue;
+    }
+
+    public void wakeAll() {
+        all().forEach(dueQueue::wake);
+    }
+
+    /** See {@link LiveQueryState#onFinalsExpired}. */
+    public void onFinalsExpired(long time) {
+        if (time != expiredBy) {
+            expiredBy = time;
+            queries().forEach(query -> query.onFinalsExpired(time));
+        }
+    }
+
+    public Stream<PendingAnswer> pendingAnswers() {
+        return all().stream().flatMap(plan -> plan.pendingAnswers().values().stream());
+    }
+
+    public Optional<SharedPlan> ofPlan(long fingerprint) {
+        return Optional.ofNullable(byPlan.get(fingerprint));
+    }
+
+    public List<SharedPlan> ofView(long view) {
+        return byView.getOrDefault(view, List.of());
+    }
+
+    public Stream<SharedPlan> ofWindow(WindowId windowId) {
+        return ofView(windowId.view()).stream().filter(sharedPlan -> sharedPlan.restsOn(windowId));
+    }
+
+    @Override
+    public Optional<ViewShape> shapeOf(long view) {
+        List<SharedPlan> plans = ofView(view);
+        return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
+    }
+
+    @Override
+    public int queriesOf(long view) {
+        return ofView(view).stream()
+                .mapToInt(sharedPlan -> sharedPlan.queries().size())
+                .sum();
+    }
+
+    public int views() {
+        return (int) all().stream().map(SharedPlan::ownView).distinct().count();
+    }
+
+    public Optional<LiveQueryState> query(QueryDefinition definition) {
+        return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    /** Empty if this hub cannot compile that query. */
+    public Optional<PartView> viewOf(QueryDefinition definition) {
+        return query(definition)
+                .map(LiveQueryState::sharedPlan)
+                .map(shared -> new PartView(shared.plan(), shared.ownView(), shared.views()));
+    }
+
+    /** The views of all that query's parts. Any thread may ask. */
+    public String viewTextOf(QueryDefinition whole) {
+        return whole.parts().stream()
+                .flatMap(part -> query(part).stream())
+                .map(query -> query.sharedPlan().viewText())
+                .distinct()
+                .collect(Collectors.joining("; "));
+    }
+
+    public Stream<View> viewsOfQueries(Predicate<QueryDefinition> kind) {
+        return queries().stream()
+                .filter(query -> kind.test(query.definition()))
+                .map(query -> query.sharedPlan().plan().view());
+    }
+
+    public List<QueryDefinition> usersOf(long view) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .map(LiveQueryState::definition)
+                .toList();
+    }
+
+    public Optional<QuerySuspension> suspensionOf(QueryDefinition definition) {
+        return unfit.containsKey(definition.id())
+                ? Optional.of(new QuerySuspension("this hub cannot compile it, as its log tells", List.of()))
+                : query(definition).flatMap(LiveQueryState::suspension);
+    }
+
+    public void onFleet(Fleet next) {
+        Schema before = fleet.schema();
+        boolean hasChangedWindows = !changedSites(next).equals(changedSites(fleet));
+        fleet = next;
+        if (!next.schema().equals(before)) {
+            compileAgain(!next.schema().founding().equals(before.founding()));
+        }
+        byView.clear();
+        for (SharedPlan sharedPlan : all()) {
+            sharedPlan.onFleet(next);
+            sharedPlan.wake();
+            index(sharedPlan);
+        }
+        if (hasChangedWindows) {
+            List<QueryDefinition> definitions =
+                    inheritors.stream().map(LiveQueryState::definition).toList();
+            inheritors.forEach(LiveQueryState::disconnectFollowers);
+            update(definitions, List.of());
+            definitions.forEach(definition -> add(definition, true));
+        }
+    }
+
+    /** The hub has every write-off and loss under which a final may have been made anew, so the inherited finals that remain are right. */
+    public void confirmInheritedFinals() {
+        for (LiveQueryState query : inheritors) {
+            query.sharedPlan().unconfirmedInheritors().clear();
+            query.sharedPlan().wake();
+            store.write(List.of(progressOf(query.definition(), query.neededFrom(), false)));
+        }
+        inheritors.clear();
+    }
+
+    /** @param wasGuessed whether the plans were made under a topology file's schema, which takes added columns for founding ones */
+    private void compileAgain(boolean wasGuessed) {
+        if (wasGuessed) {
+            startOver();
+        }
+        List<QueryDefinition> waiting = List.copyOf(unfit.values());
+        unfit.clear();
+        update(List.of(), waiting);
+    }
+
+    /** Forgets how far the queries have become final, so that all their windows are opened again. */
+    void startOver() {
+        startOver(Long.MAX_VALUE);
+    }
+
+    /** @param inheritsBefore a query that was added at this time or later keeps no final of a window that has been changed */
+    public void startOver(long inheritsBefore) {
+        List<QueryDefinition> live =
+                queries.values().stream().map(LiveQueryState::definition).toList();
+        Set<QueryDefinition> unconfirmed =
+                inheritors.stream().map(LiveQueryState::definition).collect(Collectors.toSet());
+        Predicate<QueryDefinition> mayInherit =
+                query -> query.createdAt() >= inheritsBefore || unconfirmed.contains(query);
+        update(live, List.of());
+        live.stream().filter(mayInherit.negate()).forEach(query -> add(query, false));
+        live.stream().filter(mayInherit).forEach(query -> add(query, !query.isLookBack()));
+    }
+
+    /** A query that is in both lists has only been signed anew, and goes on as it is. */
+    public void update(List<QueryDefinition> removed, List<QueryDefinition> added) {
+        update(removed, added, Long.MIN_VALUE);
+    }
+
+    /**
+     * The same for news of the catalog.
+     *
+     * @param diskLostAt a query that is older than this, and new to the store, may have been answered while this folder was not in use
+     */
+    public void update(List<QueryDefinition> removed, List<QueryDefinition> added, long diskLostAt) {
+        Set<Long> staying = added.stream().map(QueryDefinition::id).collect(Collectors.toSet());
+        removed.stream()
+                .filter(definition -> !staying.contains(definition.id()))
+                .forEach(definition -> {
+                    unfit.remove(definition.id());
+                    query(definition).ifPresent(this::remove);
+                });
+        added.stream()
+                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.containsKey(definition.id()))
+                .forEach(
+                        definition -> add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt));
+        added.stream()
+                .filter(definition -> !definition.isLookBack())
+                .forEach(definition -> newQueriesFrom =
+                        Math.min(newQueriesFrom, definition.windows().first()));
+    }
+
+    /** The first window of any standing query that was added since {@link #forgetNewQueries}, or the greatest long. */
+    public long newQueriesFrom() {
+        return newQueriesFrom;
+    }
+
+    public void forgetNewQueries() {
+        newQueriesFrom = Long.MAX_VALUE;
+    }
+
+    /** Whether some window that is not final rests on those totals. */
+    public boolean needs(WindowId windowId) {
+        return ofWindow(windowId)
+                .anyMatch(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window())
+                        || sharedPlan.needsPane(windowId.window())
+                        || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(windowId.window())));
+    }
+
+    /** For each query with that view, its windows from the oldest that is not final on. */
+    public List<WindowSeries> unfinished(long view) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .<WindowSeries>mapMulti((query, series) -> {
+                    WindowSeries windows = query.windows().startingFrom(query.neededFrom());
+                    series.accept(windows);
+                    query.sharedPlan().panes().ifPresent(_ -> series.accept(SlidingPanePolicy.under(windows)));
+                })
+                .toList();
+    }
+
+    /** The views that have lost a query since the last call. */
+    public Set<Long> takeShrunkViews() {
+        Set<Long> taken = Set.copyOf(shrunkViews);
+        shrunkViews.clear();
+        return taken;
+    }
+
+    /** Whether some query has windows of that view and length. */
+    public boolean uses(long view, long length) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .anyMatch(query -> query.windows().length() == length);
+    }
+
+    public SiteNumbers siteNumbers() {
+        return siteNumbers;
+    }
+
+    /** It holds only until a query, a window or the fleet changes. */
+    public AwaitedSitesIndex unfinishedWindows() {
+        return new AwaitedSitesIndex(queries(), siteNumbers, fleet.sites());
+    }
+
+    /** Call it for each plan whose windows may have become final. */
+    public void noteProgress(SharedPlan plan) {
+        progressed.add(plan);
+    }
+
+    public void saveProgress() {
+        var changes = new ArrayList<Store.Change>();
+        for (LiveQueryState query :
+                progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
+            long from = query.neededFrom();
+            if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
+                changes.add(progressOf(query.definition(), from, inheritors.contains(query)));
+            }
+        }
+        progressed.clear();
+        if (!changes.isEmpty()) {
+            store.write(changes);
+        }
+    }
+
+    private void add(QueryDefinition definition, boolean mayHaveOtherFinals) {
+        Plan plan;
+        try {
+            plan = SlidingPanePolicy.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
+        } catch (RuntimeException | StackOverflowError e) {
+            // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
+            LOG.warn(
+                    "The query {} cannot be compiled for this hub's schema, and is not answered: {}",
+                    definition.name(),
+                    e.getMessage());
+            unfit.put(definition.id(), definition);
+            return;
+        }
+        Optional<WindowSeries> panes = SlidingPanePolicy.of(definition, plan);
+        SharedPlan sharedPlan = byPlan.computeIfAbsent(
+                plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, dueQueue));
+        if (sharedPlan.queries().isEmpty()) {
+            index(sharedPlan);
+        }
+        if (mayHaveOtherFinals) {
+            dropChangedFinals(sharedPlan, definition.windows());
+        }
+        byte[] progress = store.get(key(definition));
+        LiveQueryState query = progress == null
+                ? new LiveQueryState(definition, sharedPlan, finals, Long.MIN_VALUE)
+                : resume(definition, sharedPlan, new ByteReader(progress));
+        sharedPlan.add(query);
+        query.onFinalsExpired(expiredBy);
+        if (mayHaveOtherFinals && query.firstWindow().end() <= definition.createdAt()) {
+            noteInheritor(query);
+            store.write(List.of(progressOf(definition, query.neededFrom(), true)));
+        }
+        queries.put(definition.id(), query);
+    }
+
+    /**
+     * Only the finals of live queries are copied to an emptied hub. So a deleted query's final may have been lost, and been made anew
+     * for a later query after a write-off or a loss. The later query must not inherit the old one from this folder.
+     */
+    private void dropChangedFinals(SharedPlan sharedPlan, WindowSeries windows) {
+        List<FleetSite> changed = changedSites(fleet);
+        if (!changed.isEmpty()) {
+            finals.deleteWhere(
+                    sharedPlan.plan().fingerprint(),
+                    windows.first(),
+                    window -> windows.has(window)
+                            && changed.stream()
+                                    .anyMatch(site -> site.wasChangedAfter(window)
+                                            && sharedPlan.sitesIn(window).contains(site))
+                            && sharedPlan.queries().stream()
+                                    .noneMatch(other -> other.windows().has(window)));
+        }
+    }
+
+    private static List<FleetSite> changedSites(Fleet fleet) {
+        return fleet.sites().stream()
+                .filter(site -> site.writeOff().isPresent() || !site.losses().isEmpty())
+                .toList();
+    }
+
+    private void noteInheritor(LiveQueryState query) {
+        inheritors.add(query);
+        query.sharedPlan().unconfirmedInheritors().add(query.definition().id());
+    }
+
+    private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, ByteReader progress) {
+        long finalBefore = progress.signed();
+        var query = new LiveQueryState(definition, sharedPlan, finals, finalBefore);
+        if (progress.remaining() == 0) {
+            migration.accept(query, fleet.schema());
+            store.write(List.of(progressOf(definition, finalBefore, false)));
+        } else if (progress.flag() && progress.remaining() > 0) {
+            noteInheritor(query);
+        }
+        return query;
+    }
+
+    /** The entries of a release without nulls lack the first flag. Only an inheritor has a second. */
+    private Store.Change progressOf(QueryDefinition definition, long finalBefore, boolean isInheritor) {
+        var out = new ByteWriter().signed(finalBefore).flag(true);
+        return new Store.Put(key(definition), (isInheritor ? out.flag(true) : out).toArray());
+    }
+
+    private void index(SharedPlan sharedPlan) {
+        sharedPlan
+                .views()
+                .forEach(view ->
+                        byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan));
+    }
+
+    private void remove(LiveQueryState query) {
+        SharedPlan sharedPlan = query.sharedPlan();
+        queries.remove(query.definition().id());
+        savedProgress.remove(query.definition().id());
+        inheritors.remove(query);
+        sharedPlan.unconfirmedInheritors().remove(query.definition().id());
+        store.write(List.of(new Store.Delete(key(query.definition()))));
+        shrunkViews.addAll(sharedPlan.views());
+        query.end();
+        sharedPlan.queries().remove(query);
+        for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
+            if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
+                pending.drop(new AnswerReply.NotFound("the query has been deleted"));
+            }
+        }
+        if (sharedPlan.queries().isEmpty()) {
+            byPlan.remove(sharedPlan.plan().fingerprint());
+            sharedPlan
+                    .views()
+                    .forEach(view -> byView.computeIfPresent(
+                            view,
+                            (_, sharedPlans) ->
+                                    sharedPlans.remove(sharedPlan) && sharedPlans.isEmpty() ? null : sharedPlans));
+        }
+    }
+
+    private static byte[] key(QueryDefinition definition) {
+        return PROGRESS.key().fixed(definition.id()).toArray();
+    }
+}
