@@ -299,6 +299,7 @@ paths:
                   group_columns: {$ref: "#/components/schemas/Names"}
                   where: {type: [string, "null"], description: "A condition that all the records which the query reads pass."}
                   where_is_whole: {type: boolean, description: "False if the query has further conditions, as in a join."}
+                  aggregate_conditions: {type: array, items: {type: string}, description: "The conditions on a record by which the sites' aggregates are filtered."}
                   group_expressions: {type: object, additionalProperties: {type: string}, description: "By group column that shows no dimension, its SQL over a record."}
                   dimensions: {type: object, additionalProperties: {type: string}, description: "By group column, the dimension that it shows."}
                   sites: {$ref: "#/components/schemas/Names"}

@@ -11,6 +11,8 @@
  * @property {string[]} [series] the keys of the rows that are charted
  * @property {number} [pinned] the start of the window on show
  * @property {Record<string, string>} [group] the labels of the alert that led here
+ * @property {number} [since] when that alert began
+ * @property {number} [until] the start of the chart's last window
  */
 
 const addressParts = () => new URLSearchParams(location.hash.slice(1));
@@ -27,8 +29,9 @@ function jsonPart(/** @type {string} */ name) {
 /** @returns {Address | undefined} */
 export function readAddress() {
   const [query, sort, order, search, column] = ['query', 'sort', 'order', 'search', 'column'].map(name => addressParts().get(name) ?? undefined);
-  const [question, series, pinned, group] = ['question', 'series', 'window', 'group'].map(jsonPart);
-  return query === undefined && !question ? undefined : {query, question, sort, descending: order === 'desc', search, column, series, pinned, group};
+  const [question, series, pinned, group, since, chartEnd] = ['question', 'series', 'window', 'group', 'since', 'until'].map(jsonPart);
+  const until = Number.isSafeInteger(chartEnd) && !history.state?.isFollowing ? chartEnd : undefined;
+  return query === undefined && !question ? undefined : {query, question, sort, descending: order === 'desc', search, column, series, pinned, group, since, until};
 }
 
 /**
@@ -36,12 +39,26 @@ export function readAddress() {
  *
  * @param {Address} address
  */
-export function writeAddress({query, question, sort, descending, search, column, series, pinned, group}) {
+export function writeAddress({query, question, sort, descending, search, column, series, pinned, group, since, until}) {
   const link = new URLSearchParams({...query && {query}, ...sort && {sort, order: descending ? 'desc' : 'asc'}, ...search && {search}, ...column && {column}});
-  Object.entries({question, series, window: pinned, group}).forEach(([name, part]) => part && link.set(name, JSON.stringify(part)));
+  Object.entries({question, series, window: pinned, group, since, until}).forEach(([name, part]) => part && link.set(name, JSON.stringify(part)));
   const before = readAddress();
   const isStep = readInvestigation() || (before && (before.query !== query || before.question?.sql !== question?.sql));
   history[isStep ? 'pushState' : 'replaceState'](null, '', `#${link}`);
+}
+
+/**
+ * A link to a chart that follows the newest window must show what its sender saw. So the address names the chart's end, and only this
+ * tab's history knows that it follows on, also after a reload or Back.
+ *
+ * @param {string} query
+ * @param {number} until
+ */
+export function noteChartEnd(query, until) {
+  const link = addressParts();
+  if (link.get('query') !== query || link.get('until') === String(until)) return;
+  link.set('until', String(until));
+  history.replaceState({isFollowing: true}, '', `#${link}`);
 }
 
 /** @returns {Partial<import('./investigation.js').Investigation> | undefined} */

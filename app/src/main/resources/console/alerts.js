@@ -7,7 +7,7 @@ import {counted, duration, value} from './format.js';
 /** @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: 'firing' | 'pending' | 'undecided', since: number}} Alert */
 /** @typedef {{name: string, firing: number, pending: number, undecided: number, more: number}} Counts */
 /** @typedef {{url: string, failure: string | null}} Alertmanager */
-/** @typedef {(labels: Record<string, string>) => void} Opener */
+/** @typedef {(labels: Record<string, string>, since: number) => void} Opener */
 
 const SHOWN = 100;
 const PATIENCE_MILLIS = 4_000;
@@ -54,7 +54,7 @@ function row({labels, annotations, state, since}, place, time, onOpen) {
   const {alertname, ...others} = labels;
   return html('tr', {},
     html('td', {title: MEANINGS[state]}, html('span', {class: `badge ${TONES[state]}`}, state)),
-    html('td', {}, html('button', {id: `alert-${place}`, ...pressed(() => onOpen(labels))}, alertname)),
+    html('td', {}, html('button', {id: `alert-${place}`, ...pressed(() => onOpen(labels, since))}, alertname)),
     cell(pairs(others)), cell(annotations.description ?? pairs(annotations)), cell(`for ${duration(Math.max(0, time - since))}`));
 }
 

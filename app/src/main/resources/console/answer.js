@@ -1,18 +1,21 @@
 // The chosen query: follows its stream, keeps its latest windows, and draws them as a chart and a table.
 
-import {writeAddress} from './address.js';
+import {noteChartEnd, writeAddress} from './address.js';
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
 import {ChartedRows} from './charted.js';
 import {byId, hasSelectedText, html, isPressed, show, showCard} from './dom.js';
 import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
+import {mayLimitTime} from './investigation.js';
 import {investigateAnswer} from './records.js';
 import {PAGE_ROWS, firstSelection, isTime, pageParameters, sortedBy} from './selection.js';
-import {drawAnswer, largestFirst} from './table.js';
+import {SERIES, inFormerPlaces, leadingKeys} from './series.js';
+import {drawAnswer} from './table.js';
+import {isRowOfAlert} from './trace.js';
 
 const WINDOWS = 30;
-const SERIES = 5;
 const LAST_MINUTE_MILLIS = 60_000;
+const NO_BEGINNING = 'It is not clear where the span begins. Add a lower limit on ts itself to WHERE, as in ts >= now() - INTERVAL 5 MINUTE';
 const RETRY_MILLIS = 1_000;
 const REDRAW_MILLIS = 200;
 const SEARCH_AFTER_MILLIS = 300;
@@ -30,14 +33,14 @@ export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum
 const overlapsOf = query => query ? millisOf(query.window) / millisOf(query.slide) - 1 : 0;
 
 /** @param chosen what the address or an alert has chosen of it */
-export function followQuery(query, now, chosen = {}) {
-  const slide = millisOf(query.slide);
-  begin(query.name, query.sql, {query, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS + overlapsOf(query) - 1) * slide),
+export function followQuery(query, hubTime, chosen = {}) {
+  const [slide, now] = [millisOf(query.slide), hubTime()];
+  begin(query.name, query.sql, {query, hubTime, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS + overlapsOf(query) - 1) * slide),
     waiting: query.from > now ? `Its first window begins at ${moment(query.from)}.` : 'Waiting for the hub…'});
   updateCost(query);
 }
 
-/** @param question the body of `POST /v1/sql`. Without `from`, it is about the time that its SQL sets, or else its last minute */
+/** @param question the body of `POST /v1/sql`. Without `from`, it is about the time that its SQL sets, or its last minute if it sets none */
 export function showLookBack(question, plan, chosen = {}) {
   begin('Asked once', question.sql, {question, plan, chosen, waiting: 'Asking the sites…'});
   show('answer-about', 'Of the records, it counts only those of the span below. A lower limit on ts in WHERE sets where that begins.',
@@ -68,8 +71,8 @@ function begin(name, sql, facts) {
   showCard('answer');
   view?.ending.abort();
   clearTimeout(searching);
-  const {column, series, pinned, group} = facts.chosen;
-  view = {sql, ...facts, column, series, pinned, group, keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
+  const {column, series, pinned, group, since, until} = facts.chosen;
+  view = {sql, ...facts, column, series, pinned, group, since, until, leaders: [], keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
@@ -97,7 +100,7 @@ async function keepLoaded(mine) {
       if (mine !== view) return;
       mine.selection ??= firstSelection(mine.sql, mine.plan, mine.chosen);
       remember();
-      return mine.query ? await follow(mine) : keep(mine, await askOnce(mine));
+      return mine.query ? await (mine.until ? fetchPast : follow)(mine) : keep(mine, await askOnce(mine));
     } catch (trouble) {
       if (mine === view && !await recoverFrom(trouble, mine)) return;
     }
@@ -113,6 +116,7 @@ async function askOnce(mine) {
   const ask = () => call('POST', `/v1/sql?${pageParameters(mine.selection, 0)}`, mine.question);
   return ask().catch(trouble => {
     if (trouble.status !== 400 || mine.question.from !== undefined) throw trouble;
+    if (mayLimitTime(mine.sql)) throw trouble.message.includes('needs a beginning') ? new Error(NO_BEGINNING) : trouble;
     mine.question = {...mine.question, from: mine.question.to - LAST_MINUTE_MILLIS};
     return ask();
   });
@@ -136,18 +140,32 @@ async function follow(mine) {
   const open = windowsOf(mine).filter(answer => !answer.final);
   for (const answer of open) keep(mine, await fetchWindow(mine, answer));
   const from = Math.max(mine.earliest, (open[0] ?? windowsOf(mine).findLast(answer => answer.window.start !== mine.pinned))?.window.start ?? 0);
-  if (mine.pinned && !mine.answers.has(mine.pinned)) await fetchPinned(mine);
+  if (mine.pinned && !mine.answers.has(mine.pinned)) await fetchOld(mine, mine.pinned);
   const oldest = mine.answers.get(mine.pinned)?.final === false ? Math.min(from, mine.pinned) : from;
   await stream(`${pathOf(mine, '/stream')}&${pageParameters(mine.selection, 0)}&from=${oldest}`, mine.ending.signal, answer => keep(mine, answer));
 }
 
-/** An address may name a window that is older than those of the chart, or has expired. */
-async function fetchPinned(mine) {
+/** A link's chart ends where its sender's did. Its windows are fetched, the newest first, until each is final or cannot be had. */
+async function fetchPast(mine) {
+  const chartStarts = Array.from({length: WINDOWS}, (_, back) => mine.until - back * millisOf(mine.query.slide));
+  const wanted = new Set([mine.pinned ?? mine.until, ...chartStarts.filter(start => start >= mine.query.from)]);
+  for (; mine === view && wanted.size > 0; await pause(RETRY_MILLIS)) {
+    for (const start of wanted) {
+      if (mine !== view || !await fetchOld(mine, start) || mine.answers.get(start).final) wanted.delete(start);
+    }
+  }
+}
+
+/** An address may name a window that is older than those of the chart, or has expired. Returns whether the hub has it. */
+async function fetchOld(mine, start) {
   try {
-    keep(mine, await call('GET', `${pathOf(mine, `/windows/${Number(mine.pinned)}`)}&${pageParameters(mine.selection, 0)}`));
+    keep(mine, await call('GET', `${pathOf(mine, `/windows/${Number(start)}`)}&${pageParameters(mine.selection, 0)}`));
+    return true;
   } catch (trouble) {
     if (![400, 404, 410].includes(trouble.status)) throw trouble;
     mine.waiting = `That window cannot be shown: ${trouble.message}`;
+    redraw();
+    return false;
   }
 }
 
@@ -201,7 +219,7 @@ const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.s
 function windowsToDraw(mine) {
   const all = windowsOf(mine);
   const next = all.findIndex(answer => answer.window.end > all.at(-1).window.start);
-  return next < 0 ? all : all.slice(0, next + 1);
+  return next < 0 || mine.until ? all : all.slice(0, next + 1);
 }
 
 function choose(choices) {
@@ -235,9 +253,12 @@ function draw() {
   const values = shown?.columns.filter(column =>
     !view.keys.includes(column) && !isTime(view.plan, column) && shown.rows.every(row => row[column] === null || isNumber(row[column]))) ?? [];
   if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column, ...column === view.column && {selected: ''}}, column)));
-  const series = view.series ?? leadingSeries(shown?.rows.length > 0 ? shown : windows.findLast(answer => answer.rows.length > 0), values);
+  const leading = leadingKeys(view.pinned && shown?.rows.length > 0 ? [shown] : windows, view.keyOf, view.selection?.sort ? undefined : values[0]);
+  view.leaders = inFormerPlaces(leading, view.leaders);
+  const series = view.series ?? view.leaders;
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
-  byId('newest').hidden = !view.pinned;
+  if (view.query && !view.until && windows.length > 0) noteChartEnd(view.query.name, windows.at(-1).window.start);
+  byId('newest').hidden = !view.pinned && !view.until;
   byId('history').hidden = !view.query || values.length === 0;
   byId('search').hidden = Boolean(view.isRemoved);
   byId('trace').hidden = !view.plan?.at_sites.length;
@@ -245,7 +266,7 @@ function draw() {
   if (!byId('history').hidden) {
     const slide = millisOf(view.query.slide);
     const latest = windows.filter(answer => answer.window.start > windows.at(-1).window.start - WINDOWS * slide);
-    drawChart({windows: view.charted.addedTo(latest, view.series ?? []), shownStart: shown.window.start, series, keyOf: view.keyOf,
+    drawChart({windows: view.charted.addedTo(latest, view.series ?? [], Boolean(view.selection.search)), shownStart: shown.window.start, series, keyOf: view.keyOf,
       column: byId('charted').value, slide, onWindow: pinned => choose({pinned, paging: undefined})});
   }
   const page = view.paging ? view.paging.answer : shown;
@@ -256,20 +277,28 @@ function draw() {
     onOffset: offset => turnPage(view, page, offset)});
 }
 
-/** The chart shows the first rows of the table, or in the query's own order those with the largest first value. */
-function leadingSeries(answer, values) {
-  const rows = answer?.rows ?? [];
-  return (view.selection?.sort ? rows : largestFirst(rows, values[0])).slice(0, SERIES).map(view.keyOf);
+/**
+ * The time behind what is on show: the chosen window, or a link's whole chart. Otherwise it begins with the newest window that
+ * has the alert's row, or any row without an alert.
+ */
+function timeOnShow({query, plan, answers, pinned, until, group, since, hubTime}) {
+  if (!query) return windowsOf(view)[0]?.window;
+  const [length, slide] = [millisOf(query.window), millisOf(query.slide)];
+  if (answers.has(pinned)) return answers.get(pinned).window;
+  if (until) return {start: Math.max(query.from, until - (WINDOWS - 1) * slide), end: until + length};
+  const newest = windowsToDraw(view).findLast(answer => answer.rows.some(row => !group || (!row._maybe && isRowOfAlert(row, plan, group))));
+  return {start: newest?.window.start ?? Math.ceil((group && since ? since : hubTime()) / slide) * slide - length};
 }
 
 byId('trace').onclick = () => {
   const answer = view.query ? view.answers.get(view.pinned) : windowsOf(view)[0];
   const rows = (answer ? [answer] : windowsOf(view)).flatMap(each => each.rows);
   leaveAnswer();
-  investigateAnswer(view.plan, {group: view.group, search: view.selection?.search ?? '', rows}, answer?.window);
+  investigateAnswer(view.plan, {group: view.group, search: view.selection?.search ?? '', rows}, timeOnShow(view));
 };
 byId('charted').onchange = () => choose({column: byId('charted').value});
-byId('newest').onclick = () => choose({pinned: undefined, paging: undefined});
+byId('newest').onclick = () => view.until ? followQuery(view.query, view.hubTime, {...view, ...view.selection, pinned: undefined, until: undefined})
+  : choose({pinned: undefined, paging: undefined});
 byId('search').oninput = () => {
   clearTimeout(searching);
   const search = byId('search').value.trim();

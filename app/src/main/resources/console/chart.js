@@ -24,7 +24,7 @@ export function drawChart({prefix = '', windows, shownStart, series, keyOf, colu
   const labelEvery = Math.ceil(LABEL_WIDTH / slotWidth);
   const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
   const mayHideRows = answer =>
-    (answer.unlisted || answer.rows.length < answer.row_count) && points.filter(point => point.answer === answer).length < series.length;
+    (answer.unlisted || answer.mayLackRows) && points.filter(point => point.answer === answer).length < series.length;
   const choosing = onSpan ? dragging(slide, onSpan) : start => pressed(() => onWindow(start));
   const showLegend = answer => show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key),
     points.filter(point => point.answer === answer && point.index === index).map(point => html('b', {}, ` ${amountOf(point)}`)))),

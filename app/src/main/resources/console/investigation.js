@@ -14,7 +14,8 @@
  * @property {string[]} unfiltered what narrowed the answer that led here, and could not become a filter
  * @property {string} metric a {@link Metric}'s name
  * @property {string} by the dimension of the breakdown
- * @property {'' | 'all' | 'failing'} lines which log lines are listed
+ * @property {string[]} counted the conditions by which the query that led here counts some of these records, as a rule counts failures
+ * @property {'' | 'all' | 'failing' | number} lines which log lines are listed. A number is a place in `counted`
  */
 
 export const SLICE_MILLIS = 5_000;
@@ -38,6 +39,18 @@ export function conditionOf(filter) {
   // By itself, <> would leave out the records without a value as well.
   return excludes ? `(${named(column)} <> ${literal(value)} OR ${named(column)} IS NULL)` : `${named(column)} = ${literal(value)}`;
 }
+
+/**
+ * No record has two values in one column, so a new value takes the place of all that was chosen for its column.
+ *
+ * @type {(filters: Filter[], column: string, value: Value) => Filter[]}
+ */
+export const withOnly = (filters, column, value) => [...filters.filter(other => 'sql' in other || other.column !== column), {column, value}];
+
+/** A condition on time, or a use of the clock, which the last minute may not stand in for. */
+const LIMITS_TIME = /\b(where|on|having|qualify|when|count_?if)\b((?!\b(group|order)\s+by\b)[^])*\b(event_)?ts\b|\b(now|today)\s*\(|current_(date|time)|localtime/i;
+
+export const mayLimitTime = (/** @type {string} */ sql) => LIMITS_TIME.test(sql.replace(/'[^']*'|--.*|\/\*[^]*?\*\//g, ' '));
 
 export const hasFailures = (/** @type {Schema} */ schema) => schema.dimensions.status === 'integer';
 
@@ -109,5 +122,7 @@ export function chartSql(chosen, schema, groups) {
 }
 
 /** @type {(chosen: Investigation, schema: Schema) => string} */
-export const linesSql = (chosen, schema) =>
-  `SELECT *\n${recordsOf(chosen, schema, ...chosen.lines === 'failing' ? [FAILING] : [])}\nORDER BY ts DESC\nLIMIT ${LISTED}`;
+export function linesSql(chosen, schema) {
+  const condition = typeof chosen.lines === 'number' ? [`(${chosen.counted[chosen.lines]})`] : chosen.lines === 'failing' ? [FAILING] : [];
+  return `SELECT *\n${recordsOf(chosen, schema, ...condition)}\nORDER BY ts DESC\nLIMIT ${LISTED}`;
+}

@@ -76,13 +76,14 @@ async function refreshStatus() {
  * no rule, and lead to their site.
  *
  * @param {Record<string, string>} alertLabels
+ * @param {number} since
  */
-async function openAlert({alertname, ...labels}) {
+async function openAlert({alertname, ...labels}, since) {
   if (!queries.some(query => query.name === alertname)) await refreshQueries();
   const query = queries.find(known => known.name === alertname);
   if (!query) return findSites(labels.site ?? '');
   const group = Object.entries(labels).filter(([name]) => !Object.hasOwn(query.alert?.labels ?? {}, name));
-  select(query, {group: Object.fromEntries(group), search: group.map(([, text]) => text.replace(DIGEST, '')).toSorted((a, b) => b.length - a.length)[0]});
+  select(query, {group: Object.fromEntries(group), since, search: group.map(([, text]) => text.replace(DIGEST, '')).toSorted((a, b) => b.length - a.length)[0]});
 }
 
 function warn(text) {
@@ -112,7 +113,7 @@ function listQueries() {
 }
 
 function select(query, chosen) {
-  followQuery(query, hubTime(), chosen);
+  followQuery(query, hubTime, chosen);
   listQueries();
 }
 

@@ -5,7 +5,7 @@ import {drawChart} from './chart.js';
 import {byId, html, show, showCard} from './dom.js';
 import {editSql} from './editor.js';
 import {duration, moment, plain, value, withUnitOf} from './format.js';
-import {CHARTED, LISTED, SLICE_MILLIS, breakdownSql, chartSql, hasFailures, linesSql, metricOf, metricsOf, spanBefore, stepMillis} from './investigation.js';
+import {CHARTED, LISTED, SLICE_MILLIS, breakdownSql, chartSql, hasFailures, linesSql, metricOf, metricsOf, spanBefore, stepMillis, withOnly} from './investigation.js';
 import {Panel} from './panel.js';
 import {isWhole, table} from './table.js';
 import {recordsBehind} from './trace.js';
@@ -37,10 +37,12 @@ export function prepareRecords(known, clock) {
 /**
  * @param {import('./selection.js').Plan} plan
  * @param {Parameters<typeof recordsBehind>[2]} narrowing
- * @param {{start: number, end: number}} [window]
+ * @param {{start: number, end?: number}} [time] without an end, it goes on to the newest records, and is at least the usual first span
  */
-export function investigateAnswer(plan, narrowing, window) {
-  investigate({...recordsBehind(plan, schema, narrowing), ...window && {from: window.start, to: window.end}});
+export function investigateAnswer(plan, narrowing, time) {
+  const usual = latest(FIRST_MILLIS);
+  const span = time?.end ? {from: time.start, to: time.end} : {from: Math.min(usual.from, time?.start ?? usual.from), to: usual.to};
+  investigate({...recordsBehind(plan, schema, narrowing), ...span});
 }
 
 /** @type {(column: string, text: string) => Value} */
@@ -49,7 +51,7 @@ const valueOf = (column, text) => schema.dimensions[column] === 'integer' ? Numb
 /** @param {Partial<Investigation>} choices */
 export function investigate(choices) {
   // Any other first breakdown could send a flood's keys over the links before anybody has asked for them.
-  chosen = {...latest(FIRST_MILLIS), where: '', filters: [], unfiltered: [], metric: 'records', by: 'site', lines: ''};
+  chosen = {...latest(FIRST_MILLIS), where: '', filters: [], unfiltered: [], counted: [], metric: 'records', by: 'site', lines: ''};
   showCard('records');
   choose({...chosen, ...choices});
 }
@@ -80,6 +82,8 @@ function drawControls() {
     html('button', {id: `by-${by}`, 'aria-current': by === chosen.by, click: () => choose({by})}, by)));
   show('filter-column', chosen.by);
   byId('filter-value').type = schema.dimensions[chosen.by] === 'integer' ? 'number' : 'text';
+  show('lines-counted', chosen.counted.map((condition, place) => html('button', {id: `lines-counted-${place}`, title: 'The lines that the query counts',
+    'aria-current': chosen.lines === place, click: () => toggleLines(place)}, `Counted: ${value(condition)}`)));
   byId('lines-failing').hidden = !hasFailures(schema);
   ['all', 'failing'].forEach(which => byId(`lines-${which}`).ariaCurrent = String(chosen.lines === which));
 }
@@ -146,7 +150,7 @@ function drawSteps(answer, leaders) {
 
 /** @param {Investigation} mine */
 async function loadLines(mine) {
-  if (!mine.lines) return lines.clear();
+  if (mine.lines === '') return lines.clear();
   const answer = await lines.ask({sql: linesSql(mine, schema), from: mine.from, to: mine.to});
   if (!answer) return;
   const columns = ['ts', ...answer.columns.filter(column => column !== 'ts' && column !== 'event_ts')];
@@ -162,6 +166,8 @@ function typedSpan() {
   return Number.isFinite(from + to) ? {from, to} : undefined;
 }
 
+const toggleLines = (/** @type {Investigation['lines']} */ which) => choose({lines: chosen.lines === which ? '' : which});
+
 function zoomOut() {
   const length = chosen.to - chosen.from;
   choose(spanBefore(Math.max(chosen.to, Math.min(hubTime() - SEALED_MILLIS, chosen.to + length)), 3 * length));
@@ -173,7 +179,7 @@ byId('span').onsubmit = (/** @type {Event} */ event) => {
 };
 byId('typed-filter').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
-  choose({filters: [...chosen.filters, {column: chosen.by, value: valueOf(chosen.by, byId('filter-value').value)}]});
+  choose({filters: withOnly(chosen.filters, chosen.by, valueOf(chosen.by, byId('filter-value').value.trim()))});
   byId('filter-value').value = '';
 };
 byId('latest').onchange = () => {
@@ -182,6 +188,6 @@ byId('latest').onchange = () => {
 };
 byId('zoom-out').onclick = zoomOut;
 byId('metric').onchange = () => choose({metric: byId('metric').value});
-byId('lines-all').onclick = () => choose({lines: chosen.lines === 'all' ? '' : 'all'});
-byId('lines-failing').onclick = () => choose({lines: chosen.lines === 'failing' ? '' : 'failing'});
+byId('lines-all').onclick = () => toggleLines('all');
+byId('lines-failing').onclick = () => toggleLines('failing');
 byId('keep').onclick = () => editSql(`${metricOf(chosen, schema).name}_by_${chosen.by}`, breakdownSql(chosen, schema));

@@ -15,6 +15,7 @@
  * @property {object[]} at_sites
  * @property {string | null} where
  * @property {boolean} where_is_whole
+ * @property {string[]} aggregate_conditions
  * @property {Record<string, string>} dimensions
  * @property {Record<string, string>} group_expressions
  */

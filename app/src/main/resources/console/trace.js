@@ -20,14 +20,21 @@ export const DIGEST = /…[0-9a-f]{16}$/;
  */
 export function recordsBehind(plan, schema, {group, search, rows}) {
   /** @type {[string, Filter | undefined][]} */
-  const wanted = group ? plan.group_columns.map(name => [`the alert’s ${name}`, labelFilter(plan, schema, name, group[name.replace(/\W/gu, '_')])])
+  const wanted = group ? plan.group_columns.map(name => [`the alert’s ${name}`, labelFilter(plan, schema, name, labelOf(group, name))])
     : search ? [[`the search for “${search}”`, searchFilter(plan, search, rows)]] : [];
   return {
     where: plan.where ?? '',
+    counted: plan.aggregate_conditions,
     filters: wanted.flatMap(([, filter]) => filter ?? []),
     unfiltered: [...plan.where_is_whole ? [] : ['some of the query’s conditions'], ...wanted.flatMap(([words, filter]) => filter ? [] : words)],
   };
 }
+
+/** @type {(labels: Record<string, string>, column: string) => string | undefined} */
+const labelOf = (labels, column) => labels[column.replace(/\W/gu, '_')];
+
+/** @type {(row: Record<string, any>, plan: Plan, labels: Record<string, string>) => boolean} */
+export const isRowOfAlert = (row, plan, labels) => plan.group_columns.every(name => plain(row[name]) === labelOf(labels, name));
 
 /** @type {(plan: Plan, name: string) => string | undefined} */
 const sqlOf = ({dimensions, group_expressions: expressions}, name) =>

@@ -3,6 +3,7 @@ package skycube.app.answers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -10,11 +11,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Problem;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.formats.LogTimeParser;
 import skycube.sql.Row;
 
 /**
@@ -75,10 +78,13 @@ public record RowSelection(String sort, boolean descending, String search) {
         }
     }
 
-    /** A row is found if one of its texts contains what is sought, in any case, or one of its exact numbers equals it. */
+    /**
+     * A row is found if one of its texts contains what is sought, in any case, or one of its exact numbers equals it. A time
+     * stands for its milliseconds, and a fraction is also found as the console rounds it.
+     */
     Predicate<Row> filter() {
-        Optional<BigDecimal> number =
-                numberIn(WITH_COMMAS.matcher(search).matches() ? search.replace(",", "") : search);
+        Optional<BigDecimal> number = numberIn(WITH_COMMAS.matcher(search).matches() ? search.replace(",", "") : search)
+                .or(this::millis);
         return row -> search.isEmpty() || row.values().stream().anyMatch(value -> isFoundIn(value, number));
     }
 
@@ -89,10 +95,26 @@ public record RowSelection(String sort, boolean descending, String search) {
         String text = String.valueOf(exact).toLowerCase(Locale.ROOT);
         if (exact instanceof Number && number.isPresent()) {
             return numberIn(text)
-                    .filter(own -> own.compareTo(number.get()) == 0)
+                    .filter(own -> own.compareTo(number.get()) == 0
+                            || (exact instanceof Double && asShown(own).compareTo(number.get()) == 0))
                     .isPresent();
         }
         return exact == null || exact instanceof Number ? text.equals(search) : text.contains(search);
+    }
+
+    /** It is in UTC unless it names a zone. */
+    private Optional<BigDecimal> millis() {
+        String time = search.toUpperCase(Locale.ROOT);
+        return Stream.of(time, time + " UTC")
+                .flatMap(text -> LogTimeParser.millisOf(text).stream().mapToObj(BigDecimal::valueOf))
+                .findFirst();
+    }
+
+    /** It has five significant digits, and at least two after the point. A fraction is never shown as a whole number. */
+    private static BigDecimal asShown(BigDecimal number) {
+        int wholeDigits = number.precision() - number.scale();
+        BigDecimal rounded = number.setScale(Math.max(2, 5 - wholeDigits), RoundingMode.HALF_EVEN);
+        return rounded.stripTrailingZeros().scale() > 0 ? rounded : number;
     }
 
     private static Optional<BigDecimal> numberIn(String text) {

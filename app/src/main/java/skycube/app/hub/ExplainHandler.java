@@ -24,6 +24,7 @@ import skycube.outer.cut.RecordConditions;
 import skycube.outer.cut.TableName;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.outer.tree.UnsupportedQueryException;
+import skycube.sql.AggregateConditions;
 import skycube.wire.QueryDefinition;
 
 /** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
@@ -107,6 +108,12 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                                 .distinct()
                                 .toList())
                 .putPOJO("shared_with", visibleSharers(parts, scope))
+                .putPOJO(
+                        "aggregate_conditions",
+                        cut.parts().stream()
+                                .flatMap(part -> AggregateConditions.in(part).stream())
+                                .distinct()
+                                .toList())
                 .put("at_hub", cut.hasOuter() ? cut.outer() : null)
                 .putPOJO("warnings", cut.warnings());
 

@@ -130,6 +130,12 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         await("body:not(.left)", "");
     }
 
+    /** The milliseconds in that field for a time. */
+    long timeIn(String id) {
+        return ((Number) driver.executeScript("return document.getElementById(arguments[0]).valueAsNumber", id))
+                .longValue();
+    }
+
     int top(String id) {
         return driver.findElement(By.id(id)).getRect().getY();
     }

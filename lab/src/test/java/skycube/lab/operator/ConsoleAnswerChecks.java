@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.interactions.Actions;
+import skycube.lab.client.Wait;
 
 /** The console shows an answer's values as they are, and keeps what was typed or chosen. */
 abstract class ConsoleAnswerChecks {
@@ -23,6 +26,40 @@ abstract class ConsoleAnswerChecks {
             browser.await("#rows th", "lately");
             assertThat(browser.texts("#state b")).containsExactly(span);
             assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"event_ts >= now() - INTERVAL 5 MINUTE", "date_diff('minute', ts, now()) < 5", "hour(ts) < 24"})
+    void aQuestionWhoseTimeHasNoClearBeginningIsNotAskedOfTheLastMinute(String condition) throws Exception {
+        try (Browser browser = asking("SELECT count(*) AS lately FROM requests WHERE " + condition)) {
+            browser.await("#state .missing", "where the span begins");
+
+            assertThat(browser.texts("#rows td")).isEmpty();
+        }
+    }
+
+    @Test
+    void aChartedRowKeepsItsLineWhileAnotherIsSearchedFor() throws Exception {
+        try (Browser browser = stage.console(Stage.QUERY + "&search=plain.example")) {
+            browser.await("#rest", "1 row with");
+            browser.await("#series", "plain.example");
+            browser.type("search", "__proto__");
+            browser.press("#rows [title='__proto__']");
+            browser.await("#rows tr:not([class*=series])", "__proto__");
+            browser.press("#rows [title='__proto__']");
+            browser.await("#rows tr[class*=series]", "__proto__");
+
+            browser.type("search", "plain.example");
+            browser.press("#rows [title='plain.example']");
+
+            Wait.until(
+                    "a final window with both rows",
+                    Stage.PATIENCE,
+                    () -> browser.texts("#chart .window.final").stream()
+                            .anyMatch(text -> text.contains("__proto__") && text.contains("plain.example")));
+            browser.picture("searched");
         }
     }
 
@@ -60,6 +97,14 @@ abstract class ConsoleAnswerChecks {
             browser.type("search", " 1,000 ");
 
             browser.await("#rest", "1 row with “1,000”");
+            for (String shown : List.of("0.33333", "1970-01-02 00:00:00.001 UTC")) {
+                browser.type("search", shown);
+                browser.await("#rest", "1 row with “" + shown + "”");
+            }
+            for (String other : List.of("0.33", "100")) {
+                browser.type("search", other);
+                browser.await("#rest", "0 rows with “" + other + "”");
+            }
         }
     }
 

@@ -17,13 +17,13 @@ abstract class ConsoleRecordsChecks {
             for (String choice : new String[] {
                 "#latest [value='30']", "#latest [value='180']", "#zoom-out", "#latest [value='1440']", "#zoom-out"
             }) {
-                long from = timeIn(browser, "from");
-                long to = timeIn(browser, "to");
+                long from = browser.timeIn("from");
+                long to = browser.timeIn("to");
 
                 browser.click(choice);
 
-                assertThat(timeIn(browser, "from")).as(choice).isLessThan(from);
-                assertThat(timeIn(browser, "to")).as(choice).isGreaterThanOrEqualTo(to);
+                assertThat(browser.timeIn("from")).as(choice).isLessThan(from);
+                assertThat(browser.timeIn("to")).as(choice).isGreaterThanOrEqualTo(to);
                 browser.await("#breakdown td", "s0");
             }
             assertThat(browser.texts("#breakdown-state b").getFirst()).matches("\\S{10} \\S{8} to \\S{10} \\S{8}");
@@ -33,16 +33,31 @@ abstract class ConsoleRecordsChecks {
     @Test
     void aTypedSpanOutlastsAnotherChoiceAndLeavingOutAValueKeepsTheNulls() throws Exception {
         try (Browser browser = allRecords()) {
-            long from = timeIn(browser, "from") - 60_000;
+            long from = browser.timeIn("from") - 60_000;
             browser.driver().executeScript("document.getElementById('from').valueAsNumber = arguments[0]", from);
 
             browser.click("#metric [value=total_bytes]");
 
-            assertThat(timeIn(browser, "from")).isEqualTo(from);
+            assertThat(browser.timeIn("from")).isEqualTo(from);
             assertThat(browser.driver().getCurrentUrl()).contains(String.valueOf(from));
             browser.press("#breakdown tr:has([title=s1]) .without");
             browser.await("#breakdown-sql", "<> 's1' OR \"site\" IS NULL");
             browser.await("#breakdown-state", "1 of 1 site (s0)");
+        }
+    }
+
+    @Test
+    void aTypedValueLosesTheSpacesAroundItAndReplacesTheOneBefore() throws Exception {
+        try (Browser browser = allRecords()) {
+            browser.press("#by-domain");
+            browser.type("filter-value", "__proto__\n");
+            browser.await("#filters .chip", "__proto__");
+
+            browser.type("filter-value", " plain.example \n");
+
+            browser.await("#filters .chip", "plain.example");
+            assertThat(browser.texts("#filters .chip")).containsExactly("domain = plain.example ✕");
+            browser.await("#breakdown td", "plain.example");
         }
     }
 
@@ -190,11 +205,5 @@ abstract class ConsoleRecordsChecks {
         Browser browser = stage.console(Stage.QUERY + "&records={}");
         browser.await("#breakdown-state b", "");
         return browser;
-    }
-
-    private static long timeIn(Browser browser, String id) {
-        return ((Number) browser.driver()
-                        .executeScript("return document.getElementById(arguments[0]).valueAsNumber", id))
-                .longValue();
     }
 }

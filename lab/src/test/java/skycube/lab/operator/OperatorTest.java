@@ -57,6 +57,10 @@ class OperatorTest {
     class ConsoleRecords extends ConsoleRecordsChecks {}
 
     @Nested
+    @Order(Order.DEFAULT + 2)
+    class ConsoleTimes extends ConsoleTimeChecks {}
+
+    @Nested
     class OpenApi extends OpenApiChecks {}
 
     @Nested
