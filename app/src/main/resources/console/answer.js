@@ -76,6 +76,7 @@ function begin(name, sql, facts) {
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
+  byId('trace').hidden = true; // The next drawing shows it, once this query's plan is known.
   byId('search').value = view.chosen.search ?? '';
   load(undefined);
 }

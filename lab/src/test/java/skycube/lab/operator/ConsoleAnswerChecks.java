@@ -46,6 +46,7 @@ abstract class ConsoleAnswerChecks {
             browser.await("#rest", "1 row with");
             browser.await("#series", "plain.example");
             browser.type("search", "__proto__");
+            browser.await("#rest", "1 row with “__proto__”");
             browser.press("#rows [title='__proto__']");
             browser.await("#rows tr:not([class*=series])", "__proto__");
             browser.press("#rows [title='__proto__']");

@@ -33,16 +33,20 @@ abstract class ConsoleTimeChecks {
         try (Browser browser = stage.console(Stage.QUERY)) {
             long now = System.currentTimeMillis();
             stage.save(Stage.line(now, domain, "/gone", 404) + Stage.line(now, domain, "/broken", 500));
-            Wait.until("records that a span can hold", Stage.PATIENCE, () -> System.currentTimeMillis() > now + 20_000);
+            long savedAt = System.currentTimeMillis();
             browser.press("#alerts tr:has([title='domain=%s']) button".formatted(domain));
             browser.await("#answer-name", "lost");
 
             browser.press("#trace");
-            browser.press("#lines-counted-0");
 
             assertThat(browser.timeIn("from"))
                     .as("the start of a window of an hour")
                     .isLessThan(now - 45 * 60_000);
+            Wait.until("a span that has the two records", Stage.PATIENCE, () -> {
+                browser.click("#latest [value='5']");
+                return browser.timeIn("to") > savedAt;
+            });
+            browser.press("#lines-counted-0");
             browser.await("#lines td", "/gone");
             assertThat(browser.texts("#lines td")).doesNotContain("/broken");
             browser.picture("counted");
