@@ -141,8 +141,10 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> call) {
-        CompletableFuture<T> reply =
-                isServing() ? call.put(hub, machine.machine().now()) : new CompletableFuture<>();
+        CompletableFuture<T> reply = isServing()
+                ? threads.onSimulationThread(
+                        () -> call.put(hub, machine.machine().now()))
+                : new CompletableFuture<>();
         for (long waited = 0; !reply.isDone(); waited += STEP_MILLIS) {
             if (waited > expectedMillis + PATIENCE_MILLIS || !isServing()) {
                 throw new UnansweredException(UnansweredException.Reason.NOT_YET, "the hub does not answer");

@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** Runs code that blocks within a simulation. Its threads and the simulation's take turns, so a run is the same on any machine. */
@@ -23,18 +24,29 @@ final class SimulatedThreads {
     void pause(long millis) {
         if (CURRENT.get() instanceof Worker worker) {
             timeline.after(millis, worker::resume);
-            worker.turn.complete(null);
-            worker.mayRun.acquireUninterruptibly();
+            worker.yieldTo(null);
         } else {
             timeline.runFor(millis);
         }
     }
 
+    /** Has the simulation's own thread make the call, since only that one may touch a hub. No simulated time passes. */
+    <T> T onSimulationThread(Supplier<T> call) {
+        if (!(CURRENT.get() instanceof Worker worker)) {
+            return call.get();
+        }
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(call, worker::yieldTo);
+        if (result.isCompletedExceptionally() && result.exceptionNow() instanceof RuntimeException failure) {
+            throw failure;
+        }
+        return result.join();
+    }
+
     private static final class Worker {
         final Semaphore mayRun = new Semaphore(0);
 
-        /** It is done when the thread pauses or ends. */
-        CompletableFuture<Void> turn;
+        /** It is done when the thread pauses or ends, or with a call that the simulation's thread is to make for it. */
+        CompletableFuture<Runnable> turn;
 
         Worker(Runnable task) {
             Thread.ofVirtual()
@@ -47,10 +59,21 @@ final class SimulatedThreads {
                     });
         }
 
+        void yieldTo(Runnable call) {
+            turn.complete(call);
+            mayRun.acquireUninterruptibly();
+        }
+
         void resume() {
+            while (takeTurn() instanceof Runnable call) {
+                call.run();
+            }
+        }
+
+        private Runnable takeTurn() {
             turn = new CompletableFuture<>();
             mayRun.release();
-            turn.join();
+            return turn.join();
         }
     }
 }
