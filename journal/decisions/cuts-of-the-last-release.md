@@ -11,7 +11,7 @@ Area: SQL.
 | Refuse every query that is cut otherwise now | Most changes to the cutter only add bounds or parts, so sound queries would stop |
 | **Refuse a query that has a form which was misread, and is cut otherwise now** | Chosen. Release 0.2 no longer changes, so its faults can be listed |
 
-`FormsMisreadByLastRelease` has the list. It comes from running release 0.2's cutter against DuckDB on 290 written and 668 random statements. Its first draft also had every ROLLUP beside `grouping()`, which that release read rightly. An independent test of a real upgrade then found 5 of 32 sound queries refused, for forms that were too wide and for the new spelling of a comma join.
+`FormsMisreadByRelease02` has the list. It comes from running release 0.2's cutter against DuckDB on 290 written and 668 random statements. Its first draft also had every ROLLUP beside `grouping()`, which that release read rightly. An independent test of a real upgrade then found 5 of 32 sound queries refused, for forms that were too wide and for the new spelling of a comma join.
 Such a query is `suspended`, and its answers are 422 with the advice to add it again. Its definition and totals stay until then.
 
 Whether a rule is an upper limit is decided afresh for every rule, since no answer depends on that. Its labels stay, since new ones would page again for each alert that fires.
@@ -19,4 +19,4 @@ Whether a rule is an upper limit is decided afresh for every rule, since no answ
 **Cost.** A hub parses each such query once after it starts, and cuts the rules and the suspects again. A sound query with such a form can be refused, and a refused rule pages for nothing.
 A fault of release 0.2 that nobody has found is not on the list.
 
-**Test.** `CutsOfTheLastReleaseTest`.
+**Test.** `OldCutCheckTest`.

@@ -6,10 +6,10 @@ Area: SQL.
 
 **How it would show.** A query that release 0.2 had misread went on giving answers, if its two cuts differed only by spaces or the words `INNER JOIN` within quotes.
 
-**Cause.** `LastReleaseCutCheck` evened out the spelling of joins in the whole text.
+**Cause.** `OldCutCheck` evened out the spelling of joins in the whole text.
 
 **Fix.** It passes over quoted texts and names.
 
 **Cost.** None.
 
-**Test.** `CutsOfTheLastReleaseTest.cutsThatDifferOnlyWithinATextAreNotAlike`.
+**Test.** `OldCutCheckTest.cutsThatDifferOnlyWithinATextAreNotAlike`.

@@ -170,7 +170,7 @@ class RuleTraitsTest {
         assertThat(hasUpperLimit(sql.formatted(column, having))).isEqualTo(isUpperLimit);
     }
 
-    private static boolean hasUpperLimit(String sql) throws InterruptedException {
+    static boolean hasUpperLimit(String sql) throws InterruptedException {
         CutQuery cut = Oracle.standingCut(sql);
         return cut.hasOuter()
                 ? cut.membership().hasUpperLimit()

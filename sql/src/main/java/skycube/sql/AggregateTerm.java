@@ -86,7 +86,7 @@ sealed interface AggregateTerm extends NumericTerm {
     }
 
     /** @param number its slot if nulls were not counted, which is what a fingerprint has */
-    record Percentile(int slot, int number, NonNullCount values) implements AggregateTerm {
+    record Percentile(int slot, int number, NonNullCount values, double fraction) implements AggregateTerm {
         @Override
         public String canonical() {
             return "#" + number;

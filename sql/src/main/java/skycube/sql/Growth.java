@@ -12,24 +12,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a value changes with more of the same traffic. It alone decides what an <em>upper limit</em> is: a condition that more traffic can
- * end, such as {@code count(*) < 100}. A limit on a ratio or a mean is none. Both the sites' dialect and the outer SQL are translated
- * into it, so a rule is judged alike wherever it runs. Immutable.
+ * end, by raising a total as in {@code count(*) < 100}, or by bringing a new extreme as in {@code min(bytes) > 100}. A limit on a ratio,
+ * a mean or a percentile is none. Both the sites' dialect and the outer SQL are translated into it, so a rule is judged alike wherever
+ * it runs. Immutable.
  */
 public final class Growth {
-    /** What more of the same traffic can do to a condition. */
-    public record Condition(boolean mayEnd, boolean mayBegin) {
-        public static final Condition STEADY = new Condition(false, false);
-        public static final Condition UNKNOWN = new Condition(true, true);
+    /** What more of the same traffic can do to a condition, and whether the condition tests a maximum or a minimum. */
+    public record Condition(boolean mayEnd, boolean mayBegin, boolean readsExtreme) {
+        public static final Condition STEADY = new Condition(false, false, false);
+        public static final Condition UNKNOWN = new Condition(true, true, false);
         /** That there is some record of a kind. */
-        public static final Condition PRESENCE = new Condition(false, true);
+        public static final Condition PRESENCE = new Condition(false, true, false);
 
         public Condition not() {
-            return new Condition(mayBegin, mayEnd);
+            return new Condition(mayBegin, mayEnd, readsExtreme);
         }
 
         /** For an AND as for an OR. */
         public Condition joined(Condition other) {
-            return new Condition(mayEnd || other.mayEnd, mayBegin || other.mayBegin);
+            return new Condition(
+                    mayEnd || other.mayEnd, mayBegin || other.mayBegin, readsExtreme || other.readsExtreme);
         }
     }
 
@@ -51,9 +53,27 @@ public final class Growth {
      * @param constant the value, if that is known
      * @param mayLapse whether more traffic can make another branch take its place
      */
-    private record Branch(Set<Term> terms, @Nullable Double constant, boolean mayLapse) {
-        static Branch of(double constant, boolean mayLapse) {
-            return new Branch(constant == 0 ? Set.of() : Set.of(new Term(0, constant > 0)), constant, mayLapse);
+    private record Branch(Set<Term> terms, @Nullable Double constant, boolean mayLapse, ExtremeDrift drift) {
+        static Branch of(double constant, boolean mayLapse, ExtremeDrift drift) {
+            return new Branch(constant == 0 ? Set.of() : Set.of(new Term(0, constant > 0)), constant, mayLapse, drift);
+        }
+
+        Branch lapsingIf(boolean condition) {
+            return new Branch(terms, constant, mayLapse || condition, drift);
+        }
+
+        /** A value that moves is no longer a constant. */
+        Branch drifting(ExtremeDrift further) {
+            return new Branch(terms, further.moves() ? null : constant, mayLapse, drift.plus(further));
+        }
+
+        ExtremeDrift.Signs signs() {
+            return new ExtremeDrift.Signs(
+                    terms.stream().anyMatch(Term::isPositive), terms.stream().anyMatch(term -> !term.isPositive));
+        }
+
+        boolean driftEnds(Comparison withZero) {
+            return drift.mayEnd(withZero, signs());
         }
 
         Set<Term> termsOver(Branch divisor) {
@@ -77,17 +97,20 @@ public final class Growth {
     private static final int MAX_BRANCHES = 64;
     private static final int MAX_TERMS = 64;
 
-    /** A key, a mean, an extreme or a percentile. */
+    /** A key, a mean, a percentile, or the value of one record. */
     public static final Growth STEADY = ofDegree(0);
 
     /** A count or a sum of a row's own records. */
     public static final Growth TOTAL = ofDegree(LINEAR);
 
+    /** The latest time among a row's records, which goes on rising with the traffic. */
+    public static final Growth LATEST_TIME = TOTAL.drifting(ExtremeDrift.UP);
+
     public static final Growth NULL = new Growth(List.of());
 
     /** Any condition on it counts as an upper limit, since a late page is better than a false one. */
-    public static final Growth UNKNOWN =
-            new Growth(List.of(new Branch(Set.of(new Term(0, true), new Term(0, false)), null, true)));
+    public static final Growth UNKNOWN = new Growth(
+            List.of(new Branch(Set.of(new Term(0, true), new Term(0, false)), null, true, ExtremeDrift.NONE)));
 
     private final List<Branch> branches;
 
@@ -96,11 +119,17 @@ public final class Growth {
     }
 
     public static Growth of(double constant) {
-        return new Growth(List.of(Branch.of(constant, false)));
+        return new Growth(List.of(Branch.of(constant, false, ExtremeDrift.NONE)));
     }
 
+    /** A constant that is null until some record comes is an extreme too. The dialect spells {@code max(CASE …)} with such constants. */
     public static Growth choice(Condition condition, Growth whenTrue, Growth otherwise) {
-        return anyOf(Stream.concat(whenTrue.lapsing(condition.mayEnd()), otherwise.lapsing(condition.mayBegin())));
+        boolean isConstantOrNull = (whenTrue.branches.isEmpty() || otherwise.branches.isEmpty())
+                && whenTrue.isOfConstants()
+                && otherwise.isOfConstants();
+        boolean isExtreme = condition.readsExtreme() || (isConstantOrNull && !condition.equals(Condition.STEADY));
+        return anyOf(Stream.concat(whenTrue.lapsing(condition.mayEnd()), otherwise.lapsing(condition.mayBegin())))
+                .drifting(isExtreme ? ExtremeDrift.IN_PLACE : ExtremeDrift.NONE);
     }
 
     /** The value of a function of which nothing is known. */
@@ -109,12 +138,63 @@ public final class Growth {
     }
 
     public boolean isSteady() {
-        return branches.stream()
-                .allMatch(branch -> !branch.mayLapse && branch.terms.stream().allMatch(term -> term.degree == 0));
+        return !readsExtreme()
+                && branches.stream()
+                        .allMatch(branch ->
+                                !branch.mayLapse && branch.terms.stream().allMatch(term -> term.degree == 0));
+    }
+
+    /** Whether it is always one of a few known values, as a truth is. */
+    public boolean isOfConstants() {
+        return branches.stream().allMatch(branch -> branch.constant != null);
+    }
+
+    public boolean readsExtreme() {
+        return branches.stream().anyMatch(branch -> branch.drift.readsExtreme());
+    }
+
+    /** Whether it ceases to be null with the first record of a kind, and whether a CASE can make it null again. */
+    public Condition isNotNull() {
+        return new Condition(branches.stream().anyMatch(Branch::mayLapse), true, readsExtreme());
+    }
+
+    /** The greatest of this value over some rows. The greatest of some totals grows like any total. */
+    public Growth maximum() {
+        return extreme(true);
+    }
+
+    public Growth minimum() {
+        return extreme(false);
+    }
+
+    /** Of a few constants, as in {@code bool_or}, each lasts until a row brings one that is further out. */
+    private Growth extreme(boolean isUpwards) {
+        if (isOfConstants()) {
+            return anyOf(branches.stream()
+                    .map(branch -> branch.drifting(ExtremeDrift.IN_PLACE)
+                            .lapsingIf(branches.stream().anyMatch(other -> isBeyond(other, branch, isUpwards)))));
+        }
+        boolean isTotal = branches.stream().allMatch(branch -> branch.constant != null || onlyMoves(branch, isUpwards));
+        return isTotal ? this : drifting(isUpwards ? ExtremeDrift.UP : ExtremeDrift.DOWN);
+    }
+
+    private static boolean isBeyond(Branch one, Branch other, boolean isUpwards) {
+        return one.constant instanceof Double first
+                && other.constant instanceof Double second
+                && (isUpwards ? first > second : first < second);
+    }
+
+    /** A percentile of this value. The fraction is negative if it counts from the top. The first and the last are extremes. */
+    public Growth percentile(double fraction) {
+        return fraction == 1 ? maximum() : fraction == 0 || fraction == -1 ? minimum() : this;
     }
 
     public Growth plus(Growth other) {
-        return combined(other, Double::sum, (left, right) -> Stream.concat(left.terms.stream(), right.terms.stream()));
+        return combined(
+                other,
+                Double::sum,
+                (left, right) -> Stream.concat(left.terms.stream(), right.terms.stream()),
+                (left, right) -> left.drift.plus(right.drift));
     }
 
     public Growth minus(Growth other) {
@@ -127,23 +207,54 @@ public final class Growth {
 
     public Growth times(Growth other) {
         return combined(
-                other, (left, right) -> left * right, (left, right) -> product(left.terms, right.terms.stream()));
+                other,
+                (left, right) -> left * right,
+                (left, right) -> product(left.terms, right.terms.stream()),
+                (left, right) -> left.drift.times(right.signs()).plus(right.drift.times(left.signs())));
     }
 
-    /** A divisor goes by its fastest terms, so {@code errors / (hits + 1)} is a ratio. */
+    /** A divisor goes by its fastest terms, so {@code errors / (hits + 1)} is a ratio. One that drifts to zero makes the quotient null. */
     public Growth over(Growth divisor) {
         return combined(
-                anyOf(divisor.branches.stream().filter(branch -> !branch.terms.isEmpty())),
+                anyOf(divisor.branches.stream()
+                        .filter(branch -> !branch.terms.isEmpty())
+                        .map(branch -> branch.lapsingIf(branch.driftEnds(Comparison.UNEQUAL)))),
                 (left, right) -> left / right,
                 (left, right) -> product(
                         left.termsOver(right),
                         right.terms.stream()
                                 .filter(term -> term.degree == right.degree())
-                                .map(term -> new Term(-term.degree, term.isPositive))));
+                                .map(term -> new Term(-term.degree, term.isPositive))),
+                (left, right) -> left.drift
+                        .times(right.signs())
+                        .plus(right.drift.reversed().times(left.signs())));
     }
 
-    /** For {@code greatest}, {@code least} and {@code coalesce}. A value that grows is more than a mere guard beside it, so it counts alone. */
-    public Growth or(Growth other) {
+    /** For {@code coalesce}. An extreme is null until its first record, which then takes the other value's place. */
+    public Growth orElse(Growth other) {
+        return readsExtreme() ? choice(isNotNull(), this, other) : either(other);
+    }
+
+    /** It passes over a null, so it may rise with the first record of any extreme, also of a minimum. */
+    public Growth greatest(Growth other) {
+        Growth both = either(other);
+        return both.readsExtreme() ? both.maximum() : both;
+    }
+
+    public Growth least(Growth other) {
+        Growth both = either(other);
+        return both.readsExtreme() ? both.minimum() : both;
+    }
+
+    public Growth absolute() {
+        return either(negated());
+    }
+
+    /** A steady value beside a total is a mere guard, as in {@code greatest(count(*), 1)}, so the total counts alone. */
+    private Growth either(Growth other) {
+        if (readsExtreme() || other.readsExtreme()) {
+            return choice(Condition.STEADY, this, other);
+        }
         return isSteady() == other.isSteady() ? choice(Condition.STEADY, this, other) : isSteady() ? other : this;
     }
 
@@ -163,7 +274,11 @@ public final class Growth {
                 .flatMap(branch -> branch.terms.stream())
                 .map(term -> new Term(degree.applyAsLong(term.degree), term.isPositive))
                 .collect(Collectors.toSet());
-        return anyOf(Stream.of(new Branch(terms, null, summands.stream().anyMatch(Branch::mayLapse))));
+        ExtremeDrift drift = branches.stream()
+                .map(Branch::drift)
+                .filter(ExtremeDrift::moves)
+                .reduce(ExtremeDrift.NONE, ExtremeDrift::plus);
+        return anyOf(Stream.of(new Branch(terms, null, summands.stream().anyMatch(Branch::mayLapse), drift)));
     }
 
     /**
@@ -202,7 +317,10 @@ public final class Growth {
     private Growth withTerms(UnaryOperator<Term> change) {
         return anyOf(branches.stream()
                 .map(branch -> new Branch(
-                        branch.terms.stream().map(change).collect(Collectors.toSet()), null, branch.mayLapse)));
+                        branch.terms.stream().map(change).collect(Collectors.toSet()),
+                        null,
+                        branch.mayLapse,
+                        branch.drift)));
     }
 
     /** @param operator such as {@code <=} */
@@ -214,18 +332,23 @@ public final class Growth {
         List<Branch> excess = minus(other).branches;
         return new Condition(
                 excess.stream().anyMatch(branch -> mayEnd(branch, comparison)),
-                excess.stream().anyMatch(branch -> mayEnd(branch, comparison.negated())));
+                excess.stream().anyMatch(branch -> mayEnd(branch, comparison.negated())),
+                readsExtreme() || other.readsExtreme());
     }
 
-    /** Whether a sort by this value can put a row first for its want of records. */
+    /** Whether a sort by this value can put a row first for want of records: its own, or one that gives another row a new extreme. */
     public boolean putsLeastFirst(boolean isDescending) {
-        return branches.stream()
-                .anyMatch(branch -> (branch.mayLapse && !(isDescending && branch.terms.isEmpty()))
-                        || onlyMoves(branch, !isDescending));
+        return readsExtreme()
+                || branches.stream()
+                        .anyMatch(branch -> (branch.mayLapse && !(isDescending && branch.terms.isEmpty()))
+                                || onlyMoves(branch, !isDescending));
     }
 
     /** Whether the branch can compare so with zero, and cease to. */
     private static boolean mayEnd(Branch excess, Comparison comparison) {
+        if (excess.driftEnds(comparison)) {
+            return true;
+        }
         return mayHold(excess, comparison)
                 && (excess.mayLapse
                         || switch (comparison) {
@@ -244,7 +367,9 @@ public final class Growth {
         }
         Set<Integer> signs =
                 excess.terms.stream().map(term -> term.isPositive ? 1 : -1).collect(Collectors.toSet());
-        boolean isAwayFromZero = signs.size() == 1 && excess.terms.stream().anyMatch(term -> term.degree == 0);
+        boolean isAwayFromZero = signs.size() == 1
+                && !excess.drift.readsExtreme()
+                && excess.terms.stream().anyMatch(term -> term.degree == 0);
         return signs.stream().anyMatch(comparison::holds) || (comparison.holds(0) && !isAwayFromZero);
     }
 
@@ -267,13 +392,17 @@ public final class Growth {
     }
 
     private Growth combined(
-            Growth other, DoubleBinaryOperator ofConstants, BiFunction<Branch, Branch, Stream<Term>> ofTerms) {
+            Growth other,
+            DoubleBinaryOperator ofConstants,
+            BiFunction<Branch, Branch, Stream<Term>> ofTerms,
+            BiFunction<Branch, Branch, ExtremeDrift> ofDrifts) {
         return anyOf(branches.stream()
                 .flatMap(left -> other.branches.stream().map(right -> {
                     boolean mayLapse = left.mayLapse || right.mayLapse;
+                    ExtremeDrift drift = ofDrifts.apply(left, right);
                     return left.constant instanceof Double one && right.constant instanceof Double another
-                            ? Branch.of(ofConstants.applyAsDouble(one, another), mayLapse)
-                            : new Branch(ofTerms.apply(left, right).collect(Collectors.toSet()), null, mayLapse);
+                            ? Branch.of(ofConstants.applyAsDouble(one, another), mayLapse, drift)
+                            : new Branch(ofTerms.apply(left, right).collect(Collectors.toSet()), null, mayLapse, drift);
                 })));
     }
 
@@ -286,7 +415,11 @@ public final class Growth {
     }
 
     private Stream<Branch> lapsing(boolean mayLapse) {
-        return branches.stream().map(branch -> new Branch(branch.terms, branch.constant, branch.mayLapse || mayLapse));
+        return branches.stream().map(branch -> branch.lapsingIf(mayLapse));
+    }
+
+    private Growth drifting(ExtremeDrift drift) {
+        return anyOf(branches.stream().map(branch -> branch.drifting(drift)));
     }
 
     private static Growth anyOf(Stream<Branch> branches) {
@@ -297,6 +430,6 @@ public final class Growth {
     }
 
     private static Growth ofDegree(long degree) {
-        return new Growth(List.of(new Branch(Set.of(new Term(degree, true)), null, false)));
+        return new Growth(List.of(new Branch(Set.of(new Term(degree, true)), null, false, ExtremeDrift.NONE)));
     }
 }

@@ -8,7 +8,16 @@ final class PlanGrowth {
 
     static boolean hasUpperLimit(CompiledPlan plan) {
         return of(plan.having()).mayEnd()
-                || (plan.limit().isPresent() && plan.orderBy().stream().limit(1).anyMatch(PlanGrowth::putsLeastFirst));
+                || (plan.limit().isPresent()
+                        && plan.orderBy().stream()
+                                .filter(PlanGrowth::isOfRecords)
+                                .limit(1)
+                                .anyMatch(PlanGrowth::putsLeastFirst));
+    }
+
+    /** Many rows can share a key, so the first sort that is by no key decides among them. */
+    private static boolean isOfRecords(UncertainGroupOrder.Sort sort) {
+        return sort.value() instanceof TypedNumber number && !(number.term() instanceof NumericTerm.KeyValue);
     }
 
     private static boolean putsLeastFirst(UncertainGroupOrder.Sort sort) {
@@ -29,8 +38,12 @@ final class PlanGrowth {
         return switch (term) {
             case AggregateTerm.Count _, AggregateTerm.Sum _ -> Growth.TOTAL;
             case AggregateTerm.Extreme extreme ->
-                extreme.isTime() && extreme.fold() == Fold.MAX ? Growth.TOTAL : Growth.STEADY;
-            case AggregateTerm.Percentile _, ContinuousPercentile _, Average _, NumericTerm.KeyValue _ -> Growth.STEADY;
+                extreme.fold() == Fold.MIN
+                        ? Growth.STEADY.minimum()
+                        : extreme.isTime() ? Growth.LATEST_TIME : Growth.STEADY.maximum();
+            case AggregateTerm.Percentile percentile -> Growth.STEADY.percentile(percentile.fraction());
+            case ContinuousPercentile percentile -> Growth.STEADY.percentile(percentile.fraction());
+            case Average _, NumericTerm.KeyValue _ -> Growth.STEADY;
             case NumericTerm.Constant(Number value) -> Growth.of(value.doubleValue());
             case ConditionalTerm.Null _ -> Growth.NULL;
             case NumericTerm.Floating(NumericTerm whole, double divisor) ->
@@ -42,10 +55,14 @@ final class PlanGrowth {
                 of(dividend).over(of(divisor));
             case ConditionalTerm(var condition, var whenTrue, var otherwise) ->
                 ofChoice(condition, whenTrue, otherwise);
-            case NullSkippingTerm(var _, var left, var right) ->
-                testsForNull(left)
-                        ? Growth.choice(Growth.Condition.PRESENCE, Growth.of(0), of(right))
-                        : of(left).or(of(right));
+            case NullSkippingTerm(var _, var left, var right)
+            when testsForNull(left) -> Growth.choice(of(left).isNotNull(), Growth.of(0), of(right));
+            case NullSkippingTerm(var rule, var left, var right) ->
+                switch (rule) {
+                    case COALESCE -> of(left).orElse(of(right));
+                    case GREATEST -> of(left).greatest(of(right));
+                    case LEAST -> of(left).least(of(right));
+                };
             case NumericTerm.Arithmetic(ArithmeticOperator operator, NumericTerm left, NumericTerm right, boolean _) ->
                 switch (operator) {
                     case ADD -> of(left).plus(of(right));

@@ -35,7 +35,7 @@ final class TotalSlots {
         indexIn(distributions, distribution);
         NonNullCount values = valuesOf(distribution.column(), distribution.filter());
         int place = indexIn(quantiles, new Quantile(distribution, fraction, pick));
-        return new AggregateTerm.Percentile(allMeasures().size() + place, measures.size() + place, values);
+        return new AggregateTerm.Percentile(allMeasures().size() + place, measures.size() + place, values, fraction);
     }
 
     int size() {

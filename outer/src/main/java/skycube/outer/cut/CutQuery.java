@@ -60,7 +60,7 @@ public record CutQuery(
      * @param hasRowColumn whether each row stems from one row of that part. The outer SQL then gives that row's place after the query's columns
      * @param followsPart whether only the part decides which rows there are, so that a row is as sure as those that it stems from
      * @param sureColumn the column of {@link #boundedOuter} that is true for a row which is surely in the truth, or 0
-     * @param hasUpperLimit whether more records may make a row of a standing query vanish, by raising a count or a sum over a limit
+     * @param hasUpperLimit whether more records may make a row of a standing query vanish, by raising a total over a limit or by bringing a new extreme
      * @param hidesGroup whether the keys of a standing query leave out a term that its rows are grouped by
      */
     public record Membership(

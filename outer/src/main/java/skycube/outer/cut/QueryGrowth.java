@@ -35,12 +35,17 @@ import skycube.sql.Growth.Condition;
 
 /** Translates the expressions of a query with outer SQL into their {@link Growth}. What it does not know, it translates as unknown. */
 final class QueryGrowth {
-    private static final Pattern STEADY_AGGREGATE = Pattern.compile(
-            "arg_?(min|max).*|(min|max)_by|first|last|any_value|arbitrary|mode|bool_and|var_.*|variance|corr|covar_.*|skewness|kurtosis.*");
+    /** Like a mean, each of these describes all its rows, so more of the same leaves it as it is. */
+    private static final Pattern STEADY_AGGREGATE =
+            Pattern.compile("mode|var_.*|variance|corr|covar_.*|skewness|kurtosis.*");
 
     /** Each of these grows like the values of its first argument. */
     private static final Pattern TYPICAL_VALUE =
-            Pattern.compile("min|max|f?avg|median|quantile_.*|stddev.*|mad|lag|lead|(first|last|nth)_value");
+            Pattern.compile("f?avg|median|quantile_.*|stddev.*|mad|lag|lead|(first|last|nth)_value");
+
+    /** Each of these gives the value of one of its rows. */
+    private static final Pattern PICKED_VALUE =
+            Pattern.compile("min|max|bool_(and|or)|arg_?(min|max).*|(min|max)_by|first|last|any_value|arbitrary");
 
     private static final Set<String> LOCATIONS = Set.of("site", "region");
     private static final double MAX_EXPONENT = 16;
@@ -93,7 +98,14 @@ final class QueryGrowth {
         Select select = lineage.selectOf(query);
         return conditionsOf(select).mayEnd()
                 || joinsOnAbsence(query.get("from_table"))
-                || (limitOf(query).isPresent() && putsLeastFirst(select.sorts(), select));
+                || (keepsFirstRows(query) && putsLeastFirst(select.sorts(), select));
+    }
+
+    private static boolean keepsFirstRows(JsonNode query) {
+        return limitOf(query).isPresent()
+                || Trees.modifier(query, "DISTINCT_MODIFIER")
+                        .filter(distinct -> !distinct.get("distinct_on_targets").isEmpty())
+                        .isPresent();
     }
 
     private Condition conditionsOf(Select select) {
@@ -112,8 +124,11 @@ final class QueryGrowth {
         });
     }
 
+    /** Many rows can share a key, so the first sort that is by no key decides among them. */
     private boolean putsLeastFirst(List<JsonNode> sorts, Select select) {
         return sorts.stream()
+                .filter(sort -> !isKey(sort.get("expression"))
+                        || !of(sort.get("expression"), select).isSteady())
                 .limit(1)
                 .anyMatch(sort -> of(sort.get("expression"), select).putsLeastFirst(is(sort, "DESCENDING")));
     }
@@ -146,9 +161,13 @@ final class QueryGrowth {
             case "FUNCTION" -> ofCall(node, select);
             case "CASE_EXPR" -> ofChoice(node, select);
             case "OPERATOR_COALESCE" ->
-                each(operands, select).stream().reduce(Growth::or).orElseThrow();
+                each(operands, select).stream().reduce(Growth::orElse).orElseThrow();
             case "OPERATOR_TRY" -> of(operands.getFirst(), select);
-            case "OPERATOR_CAST" -> of(node.get("child"), select);
+            // Texts are in another order than the numbers that they spell.
+            case "OPERATOR_CAST" ->
+                node.at("/cast_type/id").asText().equals("VARCHAR")
+                        ? Growth.functionOf(List.of(of(node.get("child"), select)))
+                        : of(node.get("child"), select);
             case "CONJUNCTION_AND", "CONJUNCTION_OR" -> valueOf(all(operands, select));
             case "OPERATOR_NOT" -> valueOf(all(operands, select).not());
             case "COMPARE_BETWEEN" -> valueOf(all(RecordPredicateTranslator.between(node), select));
@@ -202,17 +221,35 @@ final class QueryGrowth {
         return found;
     }
 
-    /** What is computed from records is null for want of them. If a lookup is joined by a group's keys, the group's first record brings all that it has. */
+    /** What is computed from records is null for want of them. */
     private Condition hasValue(JsonNode value, Select select) {
-        boolean isOfLookup = functionOf(value).matches("min|max|any_value")
-                && !value.hasNonNull("filter")
-                && select.groups()
-                        .filter(groups -> !groups.isEmpty()
-                                && recordColumnsIn(array(groups))
-                                        .containsAll(recordColumnsIn(array(select.joinConditions()))))
-                        .isPresent()
-                && inputsIn(value).stream().allMatch(ColumnLineage.Input::isOfLookup);
-        return isOfLookup || new KeyColumnClassifier(lineage).isKey(value) ? Condition.STEADY : Condition.PRESENCE;
+        return isFixedByGroup(value, select) || isKey(value)
+                ? Condition.STEADY
+                : of(value, select).isNotNull();
+    }
+
+    private boolean isKey(JsonNode value) {
+        return new KeyColumnClassifier(lineage).isKey(value);
+    }
+
+    /** Whether it picks from what a group's first record brings in full: its keys, or the rows of a lookup that is joined by them. */
+    private boolean isFixedByGroup(JsonNode call, Select select) {
+        List<JsonNode> groups = select.groups().orElse(List.of());
+        if (groups.isEmpty()
+                || select.node().path("group_sets").size() > 1
+                || !PICKED_VALUE.matcher(functionOf(call)).matches()
+                || call.hasNonNull("filter")) {
+            return false;
+        }
+        List<ColumnLineage.Input> others = inputsIn(KeyColumnClassifier.withoutGroups(call, groups));
+        List<JsonNode> joins = Stream.concat(
+                        select.joinConditions().stream(),
+                        select.where().stream()
+                                .filter(test -> inputsIn(test).stream().anyMatch(ColumnLineage.Input::isOfLookup)))
+                .toList();
+        return others.isEmpty()
+                || (others.stream().allMatch(ColumnLineage.Input::isOfLookup)
+                        && recordColumnsIn(array(groups)).containsAll(recordColumnsIn(array(joins))));
     }
 
     private Growth ofChoice(JsonNode choice, Select select) {
@@ -230,7 +267,9 @@ final class QueryGrowth {
         }
         List<Growth> operands = each(childrenOf(call), select);
         if (functionOf(call).matches("greatest|least")) {
-            return operands.stream().reduce(Growth::or).orElseThrow();
+            return operands.stream()
+                    .reduce(functionOf(call).equals("least") ? Growth::least : Growth::greatest)
+                    .orElseThrow();
         }
         return switch (functionOf(call) + " " + operands.size()) {
             case "+ 1",
@@ -244,7 +283,7 @@ final class QueryGrowth {
                     "epoch 1",
                     "epoch_ms 1" -> operands.getFirst();
             case "- 1" -> operands.getFirst().negated();
-            case "abs 1" -> operands.getFirst().or(operands.getFirst().negated());
+            case "abs 1" -> operands.getFirst().absolute();
             case "sqrt 1" -> operands.getFirst().toThePowerOf(0.5);
             case "ln 1", "log 1", "log2 1", "log10 1" ->
                 operands.getFirst().toThePowerOf(0.1).minus(Growth.STEADY);
@@ -271,6 +310,12 @@ final class QueryGrowth {
         if (!ColumnLineage.readsRecords(select.node())) {
             return Growth.functionOf(Lists.concat(each(childrenOf(call), select), each(select.where(), select)));
         }
+        if (isFixedByGroup(call, select)) {
+            return inputOf(name, call, of(childrenOf(call).getFirst(), select));
+        }
+        if (isWindow(call) && isArrangedByExtreme(call, select)) {
+            return Growth.UNKNOWN;
+        }
         if (name.matches("(dense_|percent_)?rank|rank_dense|row_number|ntile|cume_dist")) {
             return putsLeastFirst(elements(call.get("orders")), select) ? Growth.UNKNOWN : Growth.STEADY;
         }
@@ -286,9 +331,7 @@ final class QueryGrowth {
                         : childrenOf(call);
         List<Growth> values = each(arguments, select);
         Growth first = Growth.choice(
-                filter,
-                name.matches("count(_star)?") || values.isEmpty() ? Growth.of(1) : values.getFirst(),
-                Growth.NULL);
+                filter, values.isEmpty() ? Growth.of(1) : inputOf(name, call, values.getFirst()), Growth.NULL);
         if (name.matches("count(_star|_?if)?|f?sum")) {
             boolean areRowsFew = areRowsFew(call, select);
             Growth total = first.summed(keys, areRowsFew);
@@ -296,16 +339,72 @@ final class QueryGrowth {
                     ? total.asCountOfValues()
                     : total;
         }
-        if (name.equals("bool_or")) {
-            return valueOf(first.summed(keys, false).compared(">", Growth.of(0)));
+        if (name.matches("min|max|bool_(and|or)")) {
+            return ofExtreme(
+                    name.matches("max|bool_or"), withSigns(arguments.getFirst(), first), arguments.getFirst(), keys);
         }
-        if (name.equals("max") && isTime(arguments.getFirst())) {
-            return Growth.TOTAL;
+        if (name.matches("stddev.*|mad") && first.readsExtreme()) {
+            return Growth.UNKNOWN;
         }
         if (TYPICAL_VALUE.matcher(name).matches()) {
-            return first.isSteady() ? Growth.STEADY : keys == 0 && !name.equals("min") ? first.ofAllRows() : first;
+            Growth typical = first.isSteady() ? Growth.STEADY : keys == 0 ? first.ofAllRows() : first;
+            return name.startsWith("quantile_") ? ofPercentile(call, typical, arguments.getFirst()) : typical;
         }
-        return STEADY_AGGREGATE.matcher(name).matches() ? Growth.functionOf(List.of(first)) : Growth.UNKNOWN;
+        return STEADY_AGGREGATE.matcher(name).matches()
+                ? Growth.functionOf(Lists.concat(values, List.of(first)))
+                : Growth.UNKNOWN;
+    }
+
+    /** What one row gives to the aggregate. Values that change can become equal, and then count once. */
+    private static Growth inputOf(String aggregate, JsonNode call, Growth argument) {
+        if (aggregate.equals("count")) {
+            boolean mayMerge = call.path("distinct").asBoolean() && !argument.isSteady();
+            return Growth.choice(mayMerge ? Condition.UNKNOWN : argument.isNotNull(), Growth.of(1), Growth.NULL);
+        }
+        return aggregate.startsWith("bool_") ? valueOf(argument.compared("<>", Growth.of(0))) : argument;
+    }
+
+    private Growth ofExtreme(boolean isMaximum, Growth value, JsonNode argument, int keys) {
+        if (!isMaximum) {
+            return value.minimum();
+        }
+        if (isTime(argument) && !value.isOfConstants() && value.isSteady()) {
+            return Growth.LATEST_TIME;
+        }
+        return (keys == 0 && !value.isOfConstants() ? value.ofAllRows() : value).maximum();
+    }
+
+    /** An extreme can cross zero unless it is known not to be negative, as the records' own numbers are. */
+    private Growth withSigns(JsonNode argument, Growth value) {
+        boolean isArithmeticOnRecords = !contains(
+                        argument,
+                        node -> is(node, "FUNCTION") && !functionOf(node).matches("[-+*/]+"))
+                && inputsIn(argument).stream().allMatch(input -> Normalizer.isRecords(input.table()));
+        return isArithmeticOnRecords || value.isOfConstants() || !value.isSteady() ? value : value.minus(Growth.STEADY);
+    }
+
+    /** A list of percentiles may have an extreme at any place. */
+    private Growth ofPercentile(JsonNode call, Growth typical, JsonNode argument) {
+        JsonNode fractions = childrenOf(call).getLast();
+        boolean isDescending = is(call.at("/order_bys/orders/0"), "DESCENDING");
+        List<Growth> each = (functionOf(fractions).equals("list_value") ? childrenOf(fractions) : List.of(fractions))
+                .stream()
+                        .map(fraction -> syntax.evaluate(fraction)
+                                .flatMap(Constant::number)
+                                .filter(number -> number.doubleValue() % 1 == 0)
+                                .map(number -> withSigns(argument, typical)
+                                        .percentile((isDescending ? -1 : 1) * number.doubleValue()))
+                                .orElse(typical))
+                        .toList();
+        return anyOf(each.stream());
+    }
+
+    /** Whether a new extreme can change the order of a window function's rows, or which of them belong together. */
+    private boolean isArrangedByExtreme(JsonNode call, Select select) {
+        return Stream.concat(
+                        call.path("orders").valueStream().map(sort -> sort.get("expression")),
+                        call.path("partitions").valueStream())
+                .anyMatch(value -> of(value, select).readsExtreme());
     }
 
     /** Whether it aggregates groups or sites. Of any other column, each record may have a new value. */

@@ -68,7 +68,7 @@ public final class StandingAnswerService {
     private final DuckDbPool cutting;
     private final OuterEvaluator evaluator;
     private final OutdatedPartRenewer renewer;
-    private final LastReleaseCutCheck oldCuts;
+    private final OldCutCheck oldCuts;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
@@ -90,7 +90,7 @@ public final class StandingAnswerService {
         this.hub = hub;
         this.lookups = lookups;
         this.cutting = cutting;
-        oldCuts = new LastReleaseCutCheck(schema, lookups, running);
+        oldCuts = new OldCutCheck(schema, lookups, running);
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
                 running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);

@@ -18,7 +18,7 @@ import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 
 /** Release 0.2 misread some SQL. Each test stores a query with the cut of the SQL that it was taken for, in that release's form. */
-class CutsOfTheLastReleaseTest {
+class OldCutCheckTest {
     private final StandingAnswerService standing = new StandingAnswerService(
             () -> Schema.CDN,
             new HubThreadCaller() {
@@ -40,6 +40,15 @@ class CutsOfTheLastReleaseTest {
 
         assertThat(standing.compile(query).hasUpperLimit()).isTrue();
         assertThat(standing.hasUpperLimit(query)).isFalse();
+    }
+
+    @Test
+    void aRuleOnAnExtremeThatRelease03HasStoredWaitsForCompleteWindows() throws Exception {
+        String rule = "SELECT domain, printf('%d', count(*)) FROM requests GROUP BY 1 HAVING ";
+        QueryDefinition query = stored(rule + "max(bytes) < 1000", rule + "max(bytes) > 1000", "version");
+
+        assertThat(standing.compile(query).hasUpperLimit()).isFalse();
+        assertThat(standing.hasUpperLimit(query)).isTrue();
     }
 
     @ParameterizedTest
@@ -96,8 +105,14 @@ class CutsOfTheLastReleaseTest {
     }
 
     private static QueryDefinition stored(String sql, String takenFor) throws InterruptedException {
+        return stored(sql, takenFor, "sureColumn|hidesGroup|version");
+    }
+
+    /** @param laterMembers a pattern for the members that its release did not write */
+    private static QueryDefinition stored(String sql, String takenFor, String laterMembers)
+            throws InterruptedException {
         StoredQueryDecomposition cut = CutQueryCodec.store(Oracle.standingCut(takenFor), List.of());
-        String description = cut.description().replaceAll(",\"(sureColumn|hidesGroup|version)\":\\w+", "");
+        String description = cut.description().replaceAll(",\"(" + laterMembers + ")\":\\w+", "");
         var old = new StoredQueryDecomposition(
                 cut.parts(), CutQueryCodec.load(cut).hasOuter(), description, List.of());
         return new QueryDefinition(

@@ -35,7 +35,7 @@ import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 
 /** Finds the forms of SQL that release 0.2 may have cut wrongly. It errs toward finding one. */
-public final class FormsMisreadByLastRelease {
+public final class FormsMisreadByRelease02 {
     /** @param needsRefusal whether it shows a misreading only if this release refuses the query */
     public record Form(String description, boolean needsRefusal, Predicate<JsonNode> isAt) {
         Form(String description, Predicate<JsonNode> isAt) {
@@ -56,7 +56,7 @@ public final class FormsMisreadByLastRelease {
 
     private final boolean hasSort;
 
-    private FormsMisreadByLastRelease(Schema schema, JsonNode query) {
+    private FormsMisreadByRelease02(Schema schema, JsonNode query) {
         this.schema = schema;
         schema.columnsWithTimes().forEach(column -> recordColumns.add(lower(column.name())));
         visit(query, this::noteItems);
@@ -70,7 +70,7 @@ public final class FormsMisreadByLastRelease {
      */
     public static Optional<Form> find(DuckDbSession session, Schema schema, String sql, Set<String> falselyUnique) {
         JsonNode query = new DuckDbSyntaxService(session).parse(sql);
-        return new FormsMisreadByLastRelease(schema, query)
+        return new FormsMisreadByRelease02(schema, query)
                 .forms(falselyUnique)
                 .filter(form -> contains(query, form.isAt))
                 .findFirst();
@@ -81,8 +81,8 @@ public final class FormsMisreadByLastRelease {
                 new Form(
                         "an argument outside its function's parentheses",
                         node -> isQuery(node) && !CallArguments.spelledOut(node).equals(node)),
-                new Form("trunc of a time with two arguments", FormsMisreadByLastRelease::truncatesTimeToPlaces),
-                new Form("a join within another", FormsMisreadByLastRelease::needsBrackets),
+                new Form("trunc of a time with two arguments", FormsMisreadByRelease02::truncatesTimeToPlaces),
+                new Form("a join within another", FormsMisreadByRelease02::needsBrackets),
                 new Form("a name in HAVING that is both a column and an alias", this::hasAmbiguousHaving),
                 new Form(
                         "a lambda's parameter that is named like a column",

@@ -18,7 +18,7 @@ import skycube.outer.Lookups;
 import skycube.outer.SiteDialectCheck;
 import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
-import skycube.outer.cut.FormsMisreadByLastRelease;
+import skycube.outer.cut.FormsMisreadByRelease02;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableCatalog;
 import skycube.sql.Plan;
@@ -26,11 +26,11 @@ import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
 
 /**
- * A standing query keeps the cut that it was added with, and release 0.2 cut some wrongly. This looks at that release's queries again
+ * A standing query keeps the cut that it was added with, and release 0.2 cut some wrongly. This looks at the queries of earlier releases again
  * (journal/decisions/cuts-of-the-last-release.md). Safe for any thread.
  */
-final class LastReleaseCutCheck {
-    private static final Logger LOG = LoggerFactory.getLogger(LastReleaseCutCheck.class);
+final class OldCutCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(OldCutCheck.class);
 
     /** What the two spellings of a cross join differ in. Quoted texts and names match too, so that nothing within them does. */
     private static final Pattern JOIN_SPELLING =
@@ -39,10 +39,10 @@ final class LastReleaseCutCheck {
     private final Supplier<Schema> schema;
     private final Lookups lookups;
     private final DuckDbPool pool;
-    /** By the id of each of that release's queries that has been looked at. No more of them are added. */
+    /** By the id of each query of release 0.2 that has been looked at. No more of them are added. */
     private final Map<Long, Optional<String>> refusals = new ConcurrentHashMap<>();
 
-    LastReleaseCutCheck(Supplier<Schema> schema, Lookups lookups, DuckDbPool pool) {
+    OldCutCheck(Supplier<Schema> schema, Lookups lookups, DuckDbPool pool) {
         this.schema = schema;
         this.lookups = lookups;
         this.pool = pool;
@@ -50,7 +50,7 @@ final class LastReleaseCutCheck {
 
     /** It needs no child. */
     boolean isKnownToBeSound(QueryDefinition query) {
-        return !isOfLastRelease(query)
+        return !isOfRelease02(query)
                 || Optional.empty()
                         .equals(refusals.computeIfAbsent(
                                 query.id(),
@@ -82,10 +82,10 @@ final class LastReleaseCutCheck {
         return refusals.getOrDefault(query.id(), Optional.empty());
     }
 
-    /** That release often stored the wrong verdict with outer SQL. */
+    /** It is decided afresh for an older cut. Release 0.2 often stored the wrong verdict, and 0.3 knew nothing of extremes. */
     boolean hasUpperLimit(CompiledQuery stored) {
         QueryDefinition query = stored.definition();
-        if (query.hasOuterSql() && isOfLastRelease(query)) {
+        if (query.hasOuterSql() && CutQueryCodec.versionOf(query.cut().orElseThrow()) < CutQueryCodec.VERSION) {
             try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
                 CutQuery cut = cutAgain(session, query);
                 return cut.hasOuter()
@@ -100,7 +100,7 @@ final class LastReleaseCutCheck {
         return stored.hasUpperLimit();
     }
 
-    private static boolean isOfLastRelease(QueryDefinition query) {
+    private static boolean isOfRelease02(QueryDefinition query) {
         return query.cut()
                 .filter(cut -> CutQueryCodec.versionOf(cut) == CutQueryCodec.VERSION_OF_RELEASE_0_2)
                 .isPresent();
@@ -110,9 +110,9 @@ final class LastReleaseCutCheck {
         Set<String> falselyUnique = query.cut().orElseThrow().lookups().stream()
                 .flatMap(id -> lookups.upload(id).columnsUniqueOnlyAsText())
                 .collect(Collectors.toSet());
-        return FormsMisreadByLastRelease.find(session, schema.get(), query.sql(), falselyUnique)
+        return FormsMisreadByRelease02.find(session, schema.get(), query.sql(), falselyUnique)
                 .filter(form -> isCutOtherwise(session, query, form.needsRefusal()))
-                .map(FormsMisreadByLastRelease.Form::description);
+                .map(FormsMisreadByRelease02.Form::description);
     }
 
     private boolean isCutOtherwise(DuckDbSession session, QueryDefinition query, boolean needsRefusal) {
