@@ -655,9 +655,27 @@
 
 - [Kafka records were misread after retention had deleted their header](bugs/0.4.0/kafka-batch-ends-at-header.md)
 
+### alerts
+
+- [A hub that is cut off can revive a page](bugs/0.4.0/cut-off-hub-revives-page.md)
+- [A quick rolling restart repeated a page](bugs/0.4.0/rolling-restart-repeats-page.md)
+- [A rule on a maximum or minimum paged on a window's first records](bugs/0.4.0/rule-on-extreme-pages-falsely.md)
+- [A sliding rule paged for a blip](bugs/0.4.0/sliding-rule-pages-falsely.md)
+
+### clients and tests
+
+- [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
+
+### floods and overload
+
+- [A damaged page of the spill could be read before it was checked](bugs/0.4.0/spill-checked-before-output.md)
+
 ### ingest and the site's log
 
+- [A site that no hub had followed promised too much](bugs/0.4.0/site-that-no-hub-has-followed.md)
+- [An unnamed retry cannot be told from an equal batch](bugs/0.4.0/unnamed-retry-examined.md)
 - [Some errors of OTLP were not in OTLP's form](bugs/0.4.0/otlp-errors-are-no-status.md)
+- [Three copies that were damaged in different places were all given up](bugs/0.4.0/every-copy-damaged.md)
 
 ### the shipper and formats
 

@@ -13,6 +13,15 @@ public sealed interface PeerMessage extends Message {
     /** Between hubs: the sender has judged its alert rules without a break since then. The greatest long takes that back. */
     record PresentSince(long millis) implements PeerMessage {}
 
+    /** Between hubs: the sender has judged these rules' windows, and its Alertmanagers have taken the pages. */
+    record WindowsJudged(List<String> lackingSites, List<RuleJudged> rules) implements PeerMessage {}
+
+    /**
+     * @param finalsBefore the windows that start before this time were judged on their final answers
+     * @param settledBefore those that start before this one were judged on all that any but the message's lacking sites have
+     */
+    record RuleJudged(long queryId, long finalsBefore, long settledBefore) {}
+
     /**
      * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
      * too. It lists every site when a session begins, and later those whose history has changed.

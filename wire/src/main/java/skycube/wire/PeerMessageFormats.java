@@ -14,7 +14,9 @@ import skycube.wire.PeerMessage.PositionHeard;
 import skycube.wire.PeerMessage.PositionsHeard;
 import skycube.wire.PeerMessage.PresentSince;
 import skycube.wire.PeerMessage.Relayed;
+import skycube.wire.PeerMessage.RuleJudged;
 import skycube.wire.PeerMessage.Taken;
+import skycube.wire.PeerMessage.WindowsJudged;
 
 /** The bytes of each {@link PeerMessage}. */
 final class PeerMessageFormats {
@@ -50,7 +52,18 @@ final class PeerMessageFormats {
                     (m, out) -> out.signed(m.time()).flag(m.isBySites()).signed(m.expiredBy()),
                     in -> new Clock(in.signed(), in.flag(), in.signed())),
             format(70, DiskLostAt.class, (m, out) -> out.signed(m.time()), in -> new DiskLostAt(in.signed())),
-            format(110, PresentSince.class, (m, out) -> out.signed(m.millis()), in -> new PresentSince(in.signed())));
+            format(110, PresentSince.class, (m, out) -> out.signed(m.millis()), in -> new PresentSince(in.signed())),
+            format(
+                    111,
+                    WindowsJudged.class,
+                    (m, out) -> out.list(m.lackingSites(), out::text)
+                            .list(
+                                    m.rules(),
+                                    rule -> out.fixed(rule.queryId())
+                                            .signed(rule.finalsBefore())
+                                            .signed(rule.settledBefore())),
+                    in -> new WindowsJudged(
+                            in.list(in::text), in.list(() -> new RuleJudged(in.fixed(), in.signed(), in.signed())))));
 
     private PeerMessageFormats() {}
 

@@ -1,5 +1,6 @@
 package skycube.app.alerts;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Predicate;
@@ -9,6 +10,7 @@ import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
+import skycube.hub.model.JudgedWindows;
 import skycube.outer.hub.CompiledQuery;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
@@ -33,6 +35,16 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
     @Override
     public void setPresentSince(long time) {
         hub.peerPresence().setOwn(time);
+    }
+
+    @Override
+    public void setJudged(Map<Long, JudgedWindows> byRule) {
+        hub.peerPresence().judgedWindows().setOwn(byRule);
+    }
+
+    @Override
+    public Map<Long, JudgedWindows> takeTwinJudged() {
+        return hub.peerPresence().judgedWindows().takeHeard();
     }
 
     @Override

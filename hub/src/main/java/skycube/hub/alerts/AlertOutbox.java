@@ -130,6 +130,12 @@ public final class AlertOutbox {
                 .toList();
     }
 
+    /** Whether every Alertmanager has taken all the owner's pages that have not ended. */
+    synchronized boolean hasDelivered(String owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream()
+                .allMatch(page -> page.isEnded || receivers.stream().allMatch(receiver -> receiver.hasTaken(page)));
+    }
+
     synchronized List<String> owners() {
         return byOwner.keySet().stream().sorted().toList();
     }
@@ -149,7 +155,7 @@ public final class AlertOutbox {
                         firedAlert -> firedAlert.mayBeOver(time, reach.onlyTwinMayHear()),
                         now)
                 .stream()
-                .map(firedAlert -> firedAlert.notice(time))
+                .map(firedAlert -> firedAlert.notice(time, reach.onlyTwinMayHear()))
                 .toList();
     }
 
@@ -172,7 +178,7 @@ public final class AlertOutbox {
             receivers.get(receiver).putOff(firedAlert -> firedAlert.mayBeOutdated(now.elapsed() + timeOffset));
         }
         return receivers.get(receiver).dropOutdated(mayLackSites(now), now).stream()
-                .map(firedAlert -> firedAlert.notice(now.elapsed() + timeOffset))
+                .map(firedAlert -> firedAlert.notice(now.elapsed() + timeOffset, reach.onlyTwinMayHear()))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package skycube.hub.alerts;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,6 +21,7 @@ import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
+import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.Store;
 import skycube.wire.AlertRule;
 import skycube.wire.QueryDefinition;
@@ -62,7 +64,7 @@ public final class Alerting {
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
     private volatile RuleEvaluationContext view =
-            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), false);
+            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), false, false);
 
     /**
      * Recovers from the store.
@@ -113,13 +115,18 @@ public final class Alerting {
             feed.setPresentSince(Long.MAX_VALUE);
             return;
         }
-        if (now.since(statusReadAt) >= STATUS_MILLIS) {
+        boolean isStatusDue = now.since(statusReadAt) >= STATUS_MILLIS;
+        if (isStatusDue) {
             statusReadAt = now.elapsed();
             readStatus(feed.status(now), feed.time(now), now);
-            takeBackFromTwin();
-            savePages();
         }
         readQueries(feed.queries());
+        readTwinJudged(feed.takeTwinJudged());
+        if (isStatusDue) {
+            takeBackFromTwin();
+            savePages();
+            reportJudged();
+        }
         followSome(now);
         deferred.poll();
         isLoaded = isLoaded || runners.values().stream().allMatch(RuleRunner::hasRun);
@@ -138,7 +145,7 @@ public final class Alerting {
                 .filter(site -> site.silentMillis() >= 0)
                 .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
         view = new RuleEvaluationContext(
-                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt, false);
+                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt, false, false);
         feed.setPresentSince(returnDetector.presentSince());
         parts.outbox().sendRestoredNews(view.hasTwinCaughtUp(), now);
         for (SiteAlerts kind : SiteAlerts.values()) {
@@ -215,6 +222,19 @@ public final class Alerting {
             runner.replayMissedFinals(feed, now);
         }
         return follows;
+    }
+
+    private void readTwinJudged(Map<Long, JudgedWindows> byRule) {
+        if (!byRule.isEmpty()) {
+            runners.values()
+                    .forEach(runner -> runner.onTwinJudged(byRule.getOrDefault(runner.queryId(), JudgedWindows.NONE)));
+        }
+    }
+
+    private void reportJudged() {
+        var byRule = new LinkedHashMap<Long, JudgedWindows>();
+        runners.values().forEach(runner -> byRule.put(runner.queryId(), runner.judgedAndDelivered()));
+        feed.setJudged(byRule);
     }
 
     private void takeBackFromTwin() {

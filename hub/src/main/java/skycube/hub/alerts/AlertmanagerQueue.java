@@ -105,6 +105,10 @@ final class AlertmanagerQueue {
         return news.contains(firedAlert) || leases.containsKey(firedAlert);
     }
 
+    boolean hasTaken(FiredAlert firedAlert) {
+        return leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO;
+    }
+
     int backlog() {
         return news.size();
     }
@@ -139,9 +143,7 @@ final class AlertmanagerQueue {
 
     /** The pages of the last {@link #take} that it has taken before. */
     Stream<FiredAlert> repeated() {
-        return underWay.stream()
-                .filter(firedAlert ->
-                        leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO);
+        return underWay.stream().filter(this::hasTaken);
     }
 
     /** Leaves those of the {@link #repeated} pages to the next renewals. */

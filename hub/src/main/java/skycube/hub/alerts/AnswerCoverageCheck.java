@@ -58,6 +58,13 @@ final class AnswerCoverageCheck {
         return isSettled;
     }
 
+    /** The sites that may have delivered records of the window. */
+    Set<String> sitesWithRecords() {
+        var sites = new HashSet<>(contributors);
+        answer.sites().stream().filter(Answer.Coverage::complete).forEach(site -> sites.add(site.site()));
+        return sites;
+    }
+
     /** Whether a row that is not listed may belong to the answer all the same. */
     boolean hidesRows() {
         return answer.unlisted() != null;

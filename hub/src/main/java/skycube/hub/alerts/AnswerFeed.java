@@ -1,11 +1,13 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
+import skycube.hub.model.JudgedWindows;
 import skycube.wire.QueryDefinition;
 
 /** All that alerts need of a hub. Only the hub's thread calls it. */
@@ -14,7 +16,7 @@ public interface AnswerFeed {
      * What a query's SQL says about its alerts.
      *
      * @param groupColumns those of the answer's columns that say which group a row is
-     * @param hasUpperLimit whether more records can make a row vanish, by raising a count or a sum over a limit
+     * @param hasUpperLimit whether more records can make a row vanish, by raising a total over a limit or by bringing a new extreme
      */
     record Shape(List<String> groupColumns, boolean hasUpperLimit) {}
 
@@ -26,6 +28,12 @@ public interface AnswerFeed {
      * Any thread may ask.
      */
     long twinPresentSince();
+
+    /** Tells the other hub which windows this one has judged, by the id of each rule's query. */
+    void setJudged(Map<Long, JudgedWindows> byRule);
+
+    /** What the other hub has passed to its own {@link #setJudged}, as far as that is new since the last call. */
+    Map<Long, JudgedWindows> takeTwinJudged();
 
     /** The elapsed time at which the other hub was last heard. */
     long twinHeardAt();

@@ -1,12 +1,16 @@
 package skycube.hub.alerts;
 
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
 
-/** The answers that a rule has yet to judge: the newest revision of each window. The caller guards it. */
+/**
+ * The answers that a rule has yet to judge: the newest revision of each window. Of a sliding rule's windows that have not ended, only the
+ * oldest is handed out, since the others hold too little of their time. Each of those waits here for its turn. The caller guards it.
+ */
 final class AnswerInbox {
     /** A pass over more rows than this takes long enough to delay other rules. */
     private static final int LARGE_ROWS = 20_000;
@@ -21,6 +25,12 @@ final class AnswerInbox {
     private final TreeMap<Long, Answer> waiting = new TreeMap<>();
     /** The end of the window that was taken last. */
     private long takenUpTo = Long.MIN_VALUE;
+
+    private final WindowSeries windows;
+
+    AnswerInbox(WindowSeries windows) {
+        this.windows = windows;
+    }
 
     static boolean isLarge(Answer answer) {
         return answer.rows().count() > LARGE_ROWS;
@@ -47,11 +57,25 @@ final class AnswerInbox {
 
     /** Windows take turns from the oldest to the newest, so one that is revised often keeps no other waiting. */
     @Nullable
-    Answer peek() {
-        Map.Entry<Long, Answer> next = waiting.higherEntry(takenUpTo);
-        return next != null
-                ? next.getValue()
-                : waiting.isEmpty() ? null : waiting.firstEntry().getValue();
+    Answer peek(long time) {
+        return Stream.concat(waiting.tailMap(takenUpTo, false).values().stream(), waiting.values().stream())
+                .filter(answer -> dueAt(answer) <= time)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** From when the oldest answer may be judged. It is the greatest long if none waits. */
+    long nextDueAt() {
+        return waiting.isEmpty() ? Long.MAX_VALUE : dueAt(waiting.firstEntry().getValue());
+    }
+
+    /** A window is due once the one before it has ended. A site that has sealed it knows that better than this hub's clock. */
+    private long dueAt(Answer answer) {
+        boolean isDueAnyway = windows.slide() == windows.length()
+                || answer.window().start() == windows.first()
+                || answer.isFinal()
+                || answer.sites().stream().anyMatch(Answer.Coverage::complete);
+        return isDueAnyway ? Long.MIN_VALUE : answer.window().end() - windows.slide();
     }
 
     /** Removes the answer that {@link #peek} gave, or a later revision of it, and returns that. */

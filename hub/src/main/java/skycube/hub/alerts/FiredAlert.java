@@ -2,6 +2,8 @@ package skycube.hub.alerts;
 
 import java.util.Collections;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
@@ -30,11 +32,23 @@ final class FiredAlert {
         this.alert = alert;
     }
 
-    AlertmanagerNotice notice(long time) {
+    /**
+     * A page that {@linkplain #mayBeOver may be over} says so. The other hub may have ended it, and an Alertmanager keeps no record of that.
+     *
+     * @param unheardSites the sites that only the other hub may hear
+     */
+    AlertmanagerNotice notice(long time, Set<String> unheardSites) {
+        SortedMap<String, String> annotations = alert.annotations();
+        if (!isEnded && mayBeOver(time, unheardSites)) {
+            annotations = new TreeMap<>(annotations);
+            annotations.put(
+                    "unconfirmed",
+                    "It may be over: the hub that sent it hears neither the other hub nor all its sites.");
+        }
         // Alertmanager refuses an end that is not after the start, and a hub's time can be corrected backwards.
         long endsAt = isEnded ? Math.min(endedAt, time) : time + AlertOutbox.LEASE_MILLIS;
         return new AlertmanagerNotice(
-                alert.labels(), alert.annotations(), Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
+                alert.labels(), annotations, Math.min(alert.since(), Math.min(time, endsAt - 1)), endsAt);
     }
 
     String name() {

@@ -10,22 +10,32 @@ import skycube.cube.Span;
  * @param twinPresentSince since when the other hub has judged the rules; the greatest long if that is not known
  * @param heardAt by site, when it was last heard, if it has been
  * @param isCopy whether the answer is a final that was copied from the other hub
+ * @param isJudgedByTwin whether the other hub has said that it has judged all that the answer covers
  */
 record RuleEvaluationContext(
-        long time, long returnedAt, long twinPresentSince, Map<String, Long> heardAt, boolean isCopy) {
+        long time,
+        long returnedAt,
+        long twinPresentSince,
+        Map<String, Long> heardAt,
+        boolean isCopy,
+        boolean isJudgedByTwin) {
     /** A hub that has been back for this long has paged for what it found, and has ended no page yet. */
     private static final long TWIN_CATCH_UP_MILLIS = 10_000;
 
     RuleEvaluationContext later(long millis) {
-        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, isCopy);
+        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, isCopy, isJudgedByTwin);
     }
 
     RuleEvaluationContext withTwinPresentSince(long since) {
-        return new RuleEvaluationContext(time, returnedAt, since, heardAt, isCopy);
+        return new RuleEvaluationContext(time, returnedAt, since, heardAt, isCopy, isJudgedByTwin);
     }
 
     RuleEvaluationContext ofCopiedFinal() {
-        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, true);
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, true, isJudgedByTwin);
+    }
+
+    RuleEvaluationContext ofAnswerJudgedByTwin() {
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, isCopy, true);
     }
 
     /** Whether the other hub has had the time to page for all that was true before this one's return. */
@@ -46,10 +56,11 @@ record RuleEvaluationContext(
         long nextEnd = window.end() + slideMillis;
         if (nextEnd <= returnedAt) {
             // The hub that makes a final answer judges it, whenever it started.
-            return isCopy || twinPresentSince < window.end() || hasTwinCaughtUp();
+            return isJudgedByTwin || isCopy || twinPresentSince < window.end() || hasTwinCaughtUp();
         }
         // A hub that came back later still may have left this window to this one.
-        boolean wasTwinThere = twinPresentSince < window.end() || (isCopy && twinPresentSince == Long.MAX_VALUE);
+        boolean wasTwinThere =
+                isJudgedByTwin || twinPresentSince < window.end() || (isCopy && twinPresentSince == Long.MAX_VALUE);
         return window.end() <= returnedAt && nextEnd <= time && wasTwinThere;
     }
 }

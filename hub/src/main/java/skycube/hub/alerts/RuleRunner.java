@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.JudgedWindows;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -37,7 +39,7 @@ final class RuleRunner {
     private final QueryDefinition query;
     private final Supplier<Rule> rule;
     private final Parts parts;
-    private final AnswerInbox inbox = new AnswerInbox();
+    private final AnswerInbox inbox;
     /** The windows whose final answers were copied from the other hub, until they are judged. */
     private final Set<Span> copied = ConcurrentHashMap.newKeySet();
 
@@ -49,6 +51,9 @@ final class RuleRunner {
     private long judging = Long.MAX_VALUE;
     /** The start of the oldest window that was taken back from the other hub, until a task has told the state. */
     private OptionalLong takenBack = OptionalLong.empty();
+
+    /** What the other hub may be told. */
+    private JudgedWindows delivered = JudgedWindows.NONE;
 
     private @Nullable MissedFinalsFollower replay;
     private boolean isScheduled;
@@ -78,13 +83,18 @@ final class RuleRunner {
             OptionalLong judgedBefore,
             Parts parts) {
         this.judgedBefore = judgedBefore;
-        progress = new RuleProgress(judgedBefore);
+        progress = new RuleProgress(query.windows(), judgedBefore);
+        inbox = new AnswerInbox(query.windows());
         this.query = query;
         this.resumesIn = resumesIn;
         this.owner = owner;
         this.name = name;
         this.rule = rule;
         this.parts = parts;
+    }
+
+    long queryId() {
+        return query.id();
     }
 
     String name() {
@@ -120,7 +130,7 @@ final class RuleRunner {
                 .reduce(from, Math::max);
         RuleEvaluationContext hub = parts.hub().get().ofCopiedFinal();
         if (afterCopies > from && hub.twinMayNotHaveJudged()) {
-            progress.onLeftToTwin(from, hub);
+            progress.onLeftToTwin(from, judged -> judged.finalsBefore() >= afterCopies, hub);
         }
         return OptionalLong.of(afterCopies);
     }
@@ -159,6 +169,21 @@ final class RuleRunner {
         return hasFollowed ? progress.takeUnsaved(Math.min(judging, inbox.oldestStart())) : OptionalLong.empty();
     }
 
+    synchronized void onTwinJudged(JudgedWindows windows) {
+        progress.onTwinJudged(windows);
+    }
+
+    /** The windows that it has judged, as of the last call at which every Alertmanager had taken all its pages. */
+    synchronized JudgedWindows judgedAndDelivered() {
+        if (hasFollowed) {
+            JudgedWindows judged = progress.judged(Math.min(judging, inbox.oldestStart()));
+            if (!judged.equals(delivered) && parts.outbox().hasDelivered(owner)) {
+                delivered = judged;
+            }
+        }
+        return delivered;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -172,7 +197,10 @@ final class RuleRunner {
     }
 
     synchronized void offer(Answer answer) {
+        long dueAt = inbox.nextDueAt();
         inbox.add(answer);
+        // A task must set the timer for an answer that is not due yet.
+        isWoken |= inbox.nextDueAt() < dueAt;
         schedule();
     }
 
@@ -189,7 +217,7 @@ final class RuleRunner {
     }
 
     private void schedule() {
-        Answer next = isClosed ? null : inbox.peek();
+        Answer next = isClosed ? null : inbox.peek(parts.hub().get().time());
         if (!isScheduled && (isWoken || next != null)) {
             isScheduled = true;
             boolean isLarge = next != null && AnswerInbox.isLarge(next);
@@ -234,9 +262,7 @@ final class RuleRunner {
                 .ifPresent(start -> current.onTakenBack(start + query.windows().length()));
         if (answer != null) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
-            RuleEvaluationContext context = isCopy ? hub.ofCopiedFinal() : hub;
-            current.judge(answer, context, parts.index().room());
-            noteIfLeftToTwin(answer, context);
+            judge(answer, current, isCopy ? hub.ofCopiedFinal() : hub);
         } else {
             current.fireDue(hub.time());
         }
@@ -257,17 +283,33 @@ final class RuleRunner {
         return oldest;
     }
 
-    private synchronized void noteIfLeftToTwin(Answer answer, RuleEvaluationContext hub) {
-        if (answer.rows().count() > 0
-                && hub.hasMissed(answer.window(), query.windows().slide())
-                && hub.twinMayNotHaveJudged()) {
-            progress.onLeftToTwin(answer.window().start(), hub);
+    private void judge(Answer answer, RuleState current, RuleEvaluationContext hub) {
+        long window = answer.window().start();
+        var coverage = new AnswerCoverageCheck(answer, hub, query.windows().slide());
+        Set<String> sites = coverage.sitesWithRecords();
+        Predicate<JudgedWindows> isCovered = judged -> judged.covers(window, sites);
+        boolean isJudgedByTwin = isCovered.test(twinJudged());
+        current.judge(
+                answer,
+                isJudgedByTwin ? hub.ofAnswerJudgedByTwin() : hub,
+                parts.index().room());
+        synchronized (this) {
+            if (answer.rows().count() > 0 && !isJudgedByTwin && coverage.isMissed() && hub.twinMayNotHaveJudged()) {
+                progress.onLeftToTwin(window, isCovered, hub);
+            }
+            if (coverage.isSettled() && answer.exact()) {
+                progress.onJudgedSettled(window, answer.missing());
+            }
         }
+    }
+
+    private synchronized JudgedWindows twinJudged() {
+        return progress.twinJudged();
     }
 
     private void publish(RuleState current) {
         var alerts = new RuleAlerts(name, current.alerts(), current.more());
-        parts.index().put(owner, alerts, current.size(), current.nextFiring());
+        parts.index().put(owner, alerts, current.size(), Math.min(current.nextFiring(), nextDueAt()));
         parts.outbox()
                 .setAlerts(
                         owner,
@@ -276,6 +318,10 @@ final class RuleRunner {
                         query.windows().slide(),
                         parts.clock().get());
         end();
+    }
+
+    private synchronized long nextDueAt() {
+        return inbox.nextDueAt();
     }
 
     private RuleState load() {

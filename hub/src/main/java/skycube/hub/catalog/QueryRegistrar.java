@@ -124,7 +124,11 @@ public final class QueryRegistrar {
     private QueryDefinition draft(QueryRequest request) {
         long slide = request.slideMillis();
         long next = Math.ceilDiv(writer.time(), slide) * slide;
-        long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
+        // A sliding rule is judged on the oldest of its open windows, so it needs all that have begun.
+        long latest = request.alert().isPresent() && slide < request.windowMillis()
+                ? Math.floorDiv(writer.time(), slide) * slide + slide - request.windowMillis()
+                : next;
+        long from = Math.min(latest, Math.floorDiv(request.since().orElse(latest), slide) * slide);
         return new QueryDefinition(
                 writer.nextId(),
                 request.name(),

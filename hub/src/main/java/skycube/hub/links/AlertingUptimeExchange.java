@@ -2,6 +2,8 @@ package skycube.hub.links;
 
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.Feature;
+import skycube.wire.Fleet;
 import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 
@@ -11,10 +13,16 @@ import skycube.wire.Session;
  * means that a hub does not judge its rules now.
  */
 public final class AlertingUptimeExchange {
+    private final JudgedWindowsExchange judgedWindows = new JudgedWindowsExchange();
+    private boolean peerReadsJudgedWindows;
     private long own = Long.MAX_VALUE;
     private long told = Long.MAX_VALUE;
     private long heardAt = Now.LONG_AGO;
     private volatile long peers = Long.MAX_VALUE;
+
+    public JudgedWindowsExchange judgedWindows() {
+        return judgedWindows;
+    }
 
     public void setOwn(long since) {
         own = since;
@@ -34,7 +42,12 @@ public final class AlertingUptimeExchange {
         peers = message.millis();
     }
 
+    void onFleet(Fleet fleet) {
+        peerReadsJudgedWindows = Feature.JUDGED_WINDOWS.isOnIn(fleet);
+    }
+
     void onSessionChanged() {
+        judgedWindows.onSessionChanged();
         told = Long.MAX_VALUE;
         peers = Long.MAX_VALUE;
     }
@@ -44,6 +57,9 @@ public final class AlertingUptimeExchange {
         if (session != null && told != own) {
             told = own;
             session.send(new PeerMessage.PresentSince(own), now);
+        }
+        if (session != null && peerReadsJudgedWindows) {
+            judgedWindows.poll(session, peers, now);
         }
     }
 }

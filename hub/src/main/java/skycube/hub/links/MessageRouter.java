@@ -198,6 +198,8 @@ final class MessageRouter {
     private void onPeerMessage(Message message, long arrivedAt, AnswerMessageListener listener, Now now) {
         switch (message) {
             case PeerMessage.PresentSince since -> peer.uptimeExchange().onMessage(since);
+            case PeerMessage.WindowsJudged judged ->
+                peer.uptimeExchange().judgedWindows().onMessage(judged);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, EncodedFrame frame) -> {
                 peer.onBulk(frame.frame().length, arrivedAt);

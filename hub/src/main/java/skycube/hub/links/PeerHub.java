@@ -56,6 +56,7 @@ public final class PeerHub {
 
     /** A hub that the fleet does not list yet has only its file to say whom to ask. */
     void onFleet(Fleet fleet, Now now) {
+        uptimeExchange.onFleet(fleet);
         leastRoom =
                 Math.max(LEAST_ROOM_BYTES, ROOM_BYTES_PER_SITE * fleet.sites().size());
         Optional<String> other = fleet.hub(self).isPresent() ? fleet.otherHub(self) : file.otherHub(self);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
+import skycube.hub.model.JudgedWindows;
 import skycube.wire.AlertRule;
 import skycube.wire.QueryDefinition;
 
@@ -31,6 +33,8 @@ class AlertingTest implements AnswerFeed {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<AnswerFollower> followers = new ArrayList<>();
     private final List<OptionalLong> followedFrom = new ArrayList<>();
+    private Map<Long, JudgedWindows> judged = Map.of();
+    private Map<Long, JudgedWindows> twinJudged = Map.of();
     private Now clock;
     private OptionalLong ownFinalsFrom = OptionalLong.empty();
     private long twinPresentSince = Long.MAX_VALUE;
@@ -168,6 +172,63 @@ class AlertingTest implements AnswerFeed {
         assertThat(outbox.next(0, new Now(209_000, 209_000))).singleElement().matches(page -> page.endsAt() > 209_000);
     }
 
+    @Test
+    void aWindowIsReportedAsJudgedOnlyOnceTheAlertmanagerHasTakenItsPage() {
+        Alerting alerting = startAt(11);
+        offer(followers.getLast(), window(0).asFinal().with("x"));
+        followers.getLast().onSettled(10_000);
+
+        pollAt(12, alerting);
+        assertThat(judged.get(1L).covers(0, Set.of("a"))).isFalse();
+
+        assertThat(alerting.outbox().next(0, clock)).hasSize(1);
+        alerting.outbox().onDelivered(0);
+        pollAt(13, alerting);
+        assertThat(judged.get(1L).covers(0, Set.of("a"))).isTrue();
+    }
+
+    @Test
+    void withoutASiteItIsReportedOnlyForTheOthersAndOnlyUpToTheFirstGap() {
+        Alerting alerting = startAt(100);
+        offer(followers.getLast(), window(0).complete("a").missing("b"));
+        offer(followers.getLast(), window(1).missing("b"));
+        offer(followers.getLast(), window(2).complete("a").missing("b"));
+
+        pollAt(101, alerting);
+
+        assertThat(judged.get(1L).covers(0, Set.of("a"))).isTrue();
+        assertThat(judged.get(1L).covers(0, Set.of("a", "b"))).isFalse();
+        assertThat(judged.get(1L).covers(10_000, Set.of("a"))).isFalse();
+        assertThat(judged.get(1L).covers(20_000, Set.of("a"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void afterTheOtherHubHasGoneItPagesOnlyForWindowsWithASiteThatThatHubLacked(String lacked) {
+        twinJudged = Map.of(1L, new JudgedWindows(0, 90_000, List.of(lacked)));
+
+        assertThat(alertsAfterOldFinals(startAt(100))).hasSize(lacked.equals("b") ? 1 : 0);
+    }
+
+    @Test
+    void aSlidingWindowIsJudgedOnceItIsTheOldestOpenOneAlthoughNoNewAnswerComes() {
+        queries.put("errors", rule(0, 5_000));
+        Alerting alerting = startAt(11);
+
+        offer(followers.getLast(), window(1).with("x"));
+        pollAt(14, alerting);
+        assertThat(alertsOf(alerting)).isEmpty();
+
+        pollAt(15, alerting);
+        assertThat(alertsOf(alerting)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    private void pollAt(int second, Alerting alerting) {
+        clock = new Now(1_000L * second, 1_000L * second);
+        alerting.poll(clock);
+        runTasks();
+    }
+
     private static QueryDefinition ruleThatWaits(long forMillis) {
         return rule(forMillis, WINDOW_MILLIS);
     }
@@ -221,6 +282,16 @@ class AlertingTest implements AnswerFeed {
 
     @Override
     public void setPresentSince(long time) {}
+
+    @Override
+    public void setJudged(Map<Long, JudgedWindows> byRule) {
+        judged = byRule;
+    }
+
+    @Override
+    public Map<Long, JudgedWindows> takeTwinJudged() {
+        return twinJudged;
+    }
 
     @Override
     public long twinPresentSince() {

@@ -432,7 +432,7 @@ class RuleStateTest {
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
                 answer.build(),
-                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, false),
+                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, false, false),
                 RuleState.MAX_ALERTS);
     }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.Now;
-import skycube.testing.KnownBug;
 
 /** Both hubs have paged at one Alertmanager for a window that has ended. East then learns more than west, or learns it sooner. */
 class TwoOutboxesTest {
@@ -23,6 +22,7 @@ class TwoOutboxesTest {
     private final Map<SortedMap<String, String>, Long> held = new HashMap<>();
     private final List<String> changes = new ArrayList<>();
     private final Map<String, byte[]> storedByWest = new HashMap<>();
+    private Map<String, String> annotations = Map.of();
     private int second;
     private int startedAtSecond = -100;
     private boolean takesWest = true;
@@ -78,15 +78,29 @@ class TwoOutboxesTest {
     }
 
     @Test
-    @KnownBug(value = "Alertmanager keeps no record of an end", failsWith = "fires")
-    void norIfTheAlertmanagerRestartsJustAfterTheEnd() {
+    void aCutOffHubThatCannotTellAnEndedPageFromAForgottenOneSendsItAsUnconfirmed() {
         resolve(east);
         run(5);
 
         restartAlertmanager();
         west.setReach(APART);
 
-        assertThat(run(1_800)).isEmpty();
+        assertThat(run(1_800)).singleElement().asString().endsWith("fires");
+        assertThat(annotations).containsKey("unconfirmed");
+    }
+
+    @Test
+    void aPageIsConfirmedAgainOnceItsHubHearsItsSites() {
+        assertThat(annotations).isEmpty();
+        east.setReach(APART);
+        west.setReach(APART);
+        run(1_800);
+        assertThat(annotations).containsKey("unconfirmed");
+
+        west.setReach(HubReach.WITHOUT_TWIN);
+
+        assertThat(run(60)).isEmpty();
+        assertThat(annotations).isEmpty();
     }
 
     @Test
@@ -220,6 +234,7 @@ class TwoOutboxesTest {
         if (fires != held.containsKey(labels)) {
             changes.add(second + (fires ? " fires" : " ends"));
         }
+        annotations = notice.annotations();
         held.compute(labels, (_, _) -> fires ? notice.endsAt() : null);
     }
 }

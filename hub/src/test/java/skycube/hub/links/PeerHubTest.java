@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.hub.model.JudgedWindows;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
@@ -17,6 +21,7 @@ import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.Fleet;
 import skycube.wire.Message;
 import skycube.wire.MessageCodec;
+import skycube.wire.PeerMessage;
 import skycube.wire.PeerMessage.Taken;
 import skycube.wire.SessionMessage;
 
@@ -115,6 +120,37 @@ final class PeerHubTest {
         dialer.poll(Catalog.EMPTY, now);
 
         assertThat(call.sent).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 0", "10, 1"})
+    void theJudgedWindowsAreSentOnlyOnceTheFleetHasFormat10AndOnlyUpToTheOtherHubsReturn(int format, int messages) {
+        var file = new ClusterLayout(Schema.CDN, List.of("east", "west"), List.of());
+        Fleet draft = Fleet.draft(file, 60_000);
+        peer.onFleet(
+                new Fleet(
+                        draft.version(),
+                        draft.foundedAt(),
+                        draft.schema(),
+                        draft.hubs(),
+                        draft.sites(),
+                        draft.finalsMillis(),
+                        draft.history(),
+                        draft.voting(),
+                        format),
+                now);
+        var session = new LiveLink();
+        peer.sessionOn(session, Catalog.EMPTY, now);
+        peer.uptimeExchange().onMessage(new PeerMessage.PresentSince(7_000));
+
+        for (long before : List.of(10_000L, 20_000L)) {
+            peer.uptimeExchange().judgedWindows().setOwn(Map.of(1L, new JudgedWindows(before, before, List.of())));
+            peer.poll(Catalog.EMPTY, now);
+        }
+
+        assertThat(session.sent)
+                .filteredOn(PeerMessage.WindowsJudged.class::isInstance)
+                .hasSize(messages);
     }
 
     private PeerHub dialerWithSession() {

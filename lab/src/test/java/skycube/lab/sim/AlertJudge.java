@@ -56,6 +56,9 @@ final class AlertJudge implements AlertingHub.Witness {
     /** The rows whose alert fired once they were read, or had been resolved by that window or a later one. */
     final Set<Incident> alerted = new HashSet<>();
 
+    /** The rows that a rule has read as sure, and when it first did. */
+    final Map<Incident, Long> takenAsTrueAt = new HashMap<>();
+
     int resolutions;
 
     private final VirtualTimeScheduler timeline;
@@ -120,6 +123,7 @@ final class AlertJudge implements AlertingHub.Witness {
     }
 
     private void onTrue(Group group, Read read) {
+        takenAsTrueAt.putIfAbsent(new Incident(group, read.answer().window()), read.at());
         trueUpTo.merge(group, read.end(), Math::max);
         lastTrue.merge(group, read, (before, _) -> before.end() > read.end() ? before : read);
         (resolvedAt.getOrDefault(group, 0L) >= read.end() ? alerted : unanswered)

@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -17,6 +18,7 @@ import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
+import skycube.hub.model.JudgedWindows;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
@@ -173,6 +175,16 @@ final class AlertingHub {
         @Override
         public void setPresentSince(long time) {
             real.setPresentSince(time);
+        }
+
+        @Override
+        public void setJudged(Map<Long, JudgedWindows> byRule) {
+            real.setJudged(byRule);
+        }
+
+        @Override
+        public Map<Long, JudgedWindows> takeTwinJudged() {
+            return real.takeTwinJudged();
         }
 
         @Override

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.DoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,16 +34,64 @@ class AlertsUnderFaultsTest {
     private static final int RECORDS_PER_SECOND = 6;
     private static final long WINDOW_MILLIS = 10_000;
 
+    /** A single record can make some rules true, so a flood's keys would take them past their cap of 1,000 alerts. */
+    private static final Where NO_FLOOD =
+            Where.records("domain LIKE 'd%.c%.example'", hit -> hit.parent().startsWith("c"));
+
+    private static final QueryModel HIGH_RATE =
+            QueryModel.by("domain", SelectedValue.ERROR_RATE).where(NO_FLOOD).havingAtLeast(0.25);
+
+    /** A hub learns the cluster's time from messages that took a while. */
+    private static final long TIME_ERROR_MILLIS = 1_000;
+
     private record Result(Optional<String> failure, int resolutions) {}
+
+    /** @param mayTurnFalse whether a further record's extreme can take a row out of a window */
+    private record Rule(QueryModel question, long windowMillis, long slideMillis, boolean mayTurnFalse) {}
 
     @Test
     void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
+        requireNoFailure(
+                LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 191)),
+                mean -> Map.of(
+                        "hits", new Rule(atLeast(SelectedValue.HITS, mean), WINDOW_MILLIS, WINDOW_MILLIS, false),
+                        "bytes",
+                                new Rule(
+                                        atLeast(SelectedValue.TOTAL_BYTES, 13_000 * mean), WINDOW_MILLIS, 5_000, false),
+                        "rate", new Rule(HIGH_RATE, WINDOW_MILLIS, WINDOW_MILLIS, false)));
+    }
+
+    @Test
+    void rulesOnExtremesAndSlidingRulesKeepThosePromisesAndAreNeverJudgedEarly() {
+        requireNoFailure(
+                LongStream.rangeClosed(1, 12),
+                mean -> Map.of(
+                        "fastest",
+                                new Rule(
+                                        atLeast(SelectedValue.FASTEST, 500).where(NO_FLOOD),
+                                        WINDOW_MILLIS,
+                                        WINDOW_MILLIS,
+                                        true),
+                        "slowest",
+                                new Rule(
+                                        atLeast(SelectedValue.SLOWEST, 20_000).where(NO_FLOOD),
+                                        WINDOW_MILLIS,
+                                        WINDOW_MILLIS,
+                                        false),
+                        "rate", new Rule(HIGH_RATE, 3 * WINDOW_MILLIS, 5_000, false)));
+    }
+
+    private static QueryModel atLeast(SelectedValue value, double least) {
+        return QueryModel.by("domain", value).havingAtLeast(Math.ceil(least));
+    }
+
+    /** @param rulesFor is given how many records a domain has in ten seconds */
+    private static void requireNoFailure(LongStream usualSeeds, DoubleFunction<Map<String, Rule>> rulesFor) {
         String chosen = System.getProperty("alerts.seeds", "");
-        LongStream seeds = chosen.isEmpty()
-                ? LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 191))
-                : Stream.of(chosen.split(",")).mapToLong(Long::parseLong);
+        LongStream seeds =
+                chosen.isEmpty() ? usualSeeds : Stream.of(chosen.split(",")).mapToLong(Long::parseLong);
         List<Result> runs = seeds.parallel()
-                .mapToObj(Run::new)
+                .mapToObj(seed -> new Run(seed, rulesFor))
                 .map(run -> new Result(run.failure, run.resolutions))
                 .toList();
 
@@ -56,14 +105,14 @@ class AlertsUnderFaultsTest {
 
         private final Scenario scenario;
         private final World world;
-        private final Map<String, QueryModel> rules = new TreeMap<>();
+        private final Map<String, Rule> rules;
         private final Map<Map<String, String>, Long> alertmanager = new HashMap<>();
         private final List<AlertJudge> judges = new ArrayList<>();
         private final List<AlertingHub> hubs = new ArrayList<>();
         /** The traffic ends a little after the last fault, so that every alert must end too. */
         private final long idleFrom;
 
-        Run(long seed) {
+        Run(long seed, DoubleFunction<Map<String, Rule>> rulesFor) {
             scenario = Scenario.of(seed);
             idleFrom = 30_000
                     + scenario.faults().stream()
@@ -75,18 +124,8 @@ class AlertsUnderFaultsTest {
                     return time >= idleFrom;
                 }
             });
-            double mean = RECORDS_PER_SECOND * scenario.sites() * WINDOW_MILLIS / 1e3 / DOMAINS;
-            rules.put("hits", QueryModel.by("domain", SelectedValue.HITS).havingAtLeast(Math.ceil(mean)));
-            rules.put(
-                    "bytes",
-                    QueryModel.by("domain", SelectedValue.TOTAL_BYTES).havingAtLeast(Math.ceil(13_000 * mean)));
-            rules.put(
-                    "rate",
-                    QueryModel.by("domain", SelectedValue.ERROR_RATE)
-                            .where(Where.records(
-                                    "domain LIKE 'd%.c%.example'",
-                                    hit -> hit.parent().startsWith("c")))
-                            .havingAtLeast(0.25));
+            rules = new TreeMap<>(
+                    rulesFor.apply(RECORDS_PER_SECOND * scenario.sites() * WINDOW_MILLIS / 1e3 / DOMAINS));
             try {
                 setUp();
                 runAndCheck();
@@ -104,7 +143,7 @@ class AlertsUnderFaultsTest {
                     producers.stream().map(Producer::history).toList();
             var fleet = new FleetJudge(world, histories);
             var oracles = new HashMap<String, Oracle>();
-            rules.forEach((name, question) -> oracles.put(name, new Oracle(question, histories, fleet)));
+            rules.forEach((name, rule) -> oracles.put(name, new Oracle(rule.question(), histories, fleet)));
             long downFrom = world.random().nextLong(VirtualTimeScheduler.EPOCH, idleFrom);
             for (SimulatedHub hub : world.hubs()) {
                 var judge = new AlertJudge(world.timeline(), oracles, histories, alertmanager);
@@ -119,21 +158,20 @@ class AlertsUnderFaultsTest {
         private void putRules() {
             SimulatedHub hub = world.hubs().getFirst();
             hub.serving()
-                    .ifPresent(serving -> rules.forEach((name, question) -> {
+                    .ifPresent(serving -> rules.forEach((name, rule) -> {
                         if (serving.query(name).isEmpty()) {
-                            long slide = name.equals("bytes") ? 5_000 : WINDOW_MILLIS;
-                            var rule = Optional.of(new AlertRule(0, new TreeMap<>()));
+                            var alert = Optional.of(new AlertRule(0, new TreeMap<>()));
                             var _ = serving.register(
                                     new QueryRequest(
                                             name,
-                                            question.sql(),
-                                            WINDOW_MILLIS,
-                                            slide,
+                                            rule.question().sql(),
+                                            rule.windowMillis(),
+                                            rule.slideMillis(),
                                             2_000,
                                             false,
                                             OptionalLong.empty(),
                                             "test",
-                                            rule),
+                                            alert),
                                     hub.machine().now());
                         }
                     }));
@@ -163,7 +201,23 @@ class AlertsUnderFaultsTest {
                         .as("the pages")
                         .allSatisfy((_, endsAt) -> assertThat(endsAt).isLessThan(now()));
             }
+            judges.forEach(judge -> judge.takenAsTrueAt.forEach(this::requireNotEarly));
             resolutions = judges.stream().mapToInt(judge -> judge.resolutions).sum();
+        }
+
+        private void requireNotEarly(AlertJudge.Incident row, long time) {
+            Rule rule = rules.get(row.group().rule());
+            if (rule.mayTurnFalse()) {
+                assertThat(judges)
+                        .as("the judges of finals that have %s", row)
+                        .anyMatch(judge -> judge.inFinals.contains(row));
+            }
+            if (scenario.faults().stream()
+                    .noneMatch(fault -> fault.kind().name().endsWith("CLOCK"))) {
+                assertThat(time + TIME_ERROR_MILLIS)
+                        .as("when %s was judged", row)
+                        .isGreaterThanOrEqualTo(row.window().end() - rule.slideMillis());
+            }
         }
 
         private long now() {

@@ -11,11 +11,12 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
-import skycube.testing.KnownBug;
 import skycube.wire.AlertRule;
 
 /** The only traffic, and so the only incident, is at s0 for one window. */
@@ -90,12 +91,36 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
-    @KnownBug(value = "A hub cannot tell whether the other had time to judge a window", failsWith = "Expecting empty")
     void norIfTheSecondHubStopsWithinSeconds() {
         assertNoRepeatIfWestStopsAfterTheLastSiteReturns(8);
     }
 
     private void assertNoRepeatIfWestStopsAfterTheLastSiteReturns(int seconds) {
+        restartEastAfterAnIncidentWhileASiteIsAway();
+        hubs.run(8);
+        hubs.join("s1", "east", "west");
+        hubs.run(seconds);
+
+        assertNoRepeatIfWestStopsNow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 8})
+    void aQuickRollingRestartRepeatsNoPageWhileASiteStaysAway(int seconds) {
+        restartEastAfterAnIncidentWhileASiteIsAway();
+        hubs.run(seconds);
+
+        assertNoRepeatIfWestStopsNow();
+    }
+
+    private void assertNoRepeatIfWestStopsNow() {
+        hubs.machine(WEST).kill();
+        hubs.run(60);
+
+        assertThat(pages).isEmpty();
+    }
+
+    private void restartEastAfterAnIncidentWhileASiteIsAway() {
         incident = 60;
         hubs.separate("s1", "east", "west");
         hubs.machine(EAST).kill();
@@ -104,14 +129,6 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
         pages.clear();
         hubs.machine(EAST).start();
         hubs.awaitServing(EAST);
-        hubs.run(8);
-        hubs.join("s1", "east", "west");
-        hubs.run(seconds);
-
-        hubs.machine(WEST).kill();
-        hubs.run(30);
-
-        assertThat(pages).isEmpty();
     }
 
     @Test
