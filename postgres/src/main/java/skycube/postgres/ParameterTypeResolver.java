@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skycube.duckdb.DuckDbSession;
 import skycube.postgres.catalog.Relation;
+import skycube.postgres.dialect.QueryTranslator;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
@@ -60,19 +61,19 @@ final class ParameterTypeResolver {
                         table.schema().equals(Relation.PUBLIC) ? "" : table.schema(), table.name(), table.columns());
             }
         }
-        if (!probe(session, placesInDoubt)) {
+        if (!probe(session, relations, placesInDoubt)) {
             // A probe also fails while another place, which needs a text, still has a number. So each finding calls for
             // another round.
             for (int known = -1; known < wantedByPlace.size(); ) {
                 known = wantedByPlace.size();
                 for (int place : placesInDoubt) {
-                    var _ = wantedByPlace.containsKey(place) || probe(session, Set.of(place));
+                    var _ = wantedByPlace.containsKey(place) || probe(session, relations, Set.of(place));
                 }
             }
-            if (!probe(session, Set.of())) {
+            if (!probe(session, relations, Set.of())) {
                 // The probes have failed for another reason than their markers, so they prove nothing. DuckDB may name
                 // that reason.
-                session.describe(filled(Set.of()).asQuestion());
+                session.describe(inDuckDb(Set.of(), relations));
                 throw SqlState.INDETERMINATE_DATATYPE.error(
                         "the type of a parameter with a fraction or a time zone cannot be told here; cast it, as in $1::numeric");
             }
@@ -81,8 +82,8 @@ final class ParameterTypeResolver {
     }
 
     /** Returns whether the statement can be bound with markers at those places. */
-    private boolean probe(DuckDbSession session, Set<Integer> marked) {
-        Optional<String> plan = session.plan(filled(marked).asQuestion());
+    private boolean probe(DuckDbSession session, List<Relation> relations, Set<Integer> marked) {
+        Optional<String> plan = session.plan(inDuckDb(marked, relations));
         if (plan.isPresent()) {
             marked.forEach(place -> wantedByPlace.put(place, PgType.UNKNOWN));
             for (Matcher cast = CAST.matcher(plan.get()); cast.find(); ) {
@@ -90,6 +91,10 @@ final class ParameterTypeResolver {
             }
         }
         return plan.isPresent();
+    }
+
+    private String inDuckDb(Set<Integer> marked, List<Relation> relations) {
+        return QueryTranslator.toDuckDb(filled(marked), name -> Relation.columnsOf(name, relations));
     }
 
     private Statement filled(Set<Integer> marked) {

@@ -32,6 +32,11 @@ public interface QueryBackend {
 
     List<Relation> relations();
 
+    /** The columns of the tables that have that name, in any schema. */
+    default List<TypedColumn> columnsOf(String name) {
+        return Relation.columnsOf(name, relations());
+    }
+
     /** The columns that a question would have. No site is asked. */
     List<TypedColumn> describe(String sql, BooleanSupplier isCancelled) throws InterruptedException;
 

@@ -15,10 +15,10 @@ import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.CatalogQuery;
 import skycube.postgres.catalog.Relation;
+import skycube.postgres.dialect.QueryTranslator;
 import skycube.postgres.protocol.Field;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
-import skycube.postgres.text.LagDefaults;
 import skycube.postgres.text.ParameterFiller;
 import skycube.postgres.text.Statement;
 
@@ -45,7 +45,7 @@ record StatementRunner(
 
     /** The catalog has no fractions or times, so one in a statement about it is a text. */
     Statement fill(Statement statement, ParameterFiller.Values values) throws InterruptedException {
-        var resolver = new ParameterTypeResolver(LagDefaults.widened(statement), values);
+        var resolver = new ParameterTypeResolver(statement, values);
         Statement quoted = resolver.withQuotes();
         if (!resolver.hasDoubts()
                 || !givesRows(statement)
@@ -76,7 +76,7 @@ record StatementRunner(
             Optional<StatementResult.Rows> own = withoutDatabase(statement, isCancelled);
             return own.isPresent()
                     ? own.get().fields()
-                    : StatementResult.Rows.fieldsOf(database.get().describe(statement.asQuestion(), isCancelled));
+                    : StatementResult.Rows.fieldsOf(database.get().describe(inDuckDb(statement), isCancelled));
         });
     }
 
@@ -109,8 +109,7 @@ record StatementRunner(
     }
 
     private StatementResult.Rows ask(Statement statement, BooleanSupplier isCancelled) throws InterruptedException {
-        QueryBackend.Answer answer =
-                database.get().answer(statement.asQuestion(), settings.timeoutMillis(), isCancelled);
+        QueryBackend.Answer answer = database.get().answer(inDuckDb(statement), settings.timeoutMillis(), isCancelled);
         if (answer.shortfall().isPresent() && !settings.allowsPartialAnswers()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.error(answer.shortfall()
                             .get() + ". Ask again, wait longer with SET skycube.timeout, or take such answers with SET "
@@ -122,6 +121,10 @@ record StatementRunner(
                 answer.memoryBytes(),
                 Stream.concat(answer.shortfall().stream(), answer.remark().stream())
                         .reduce((one, other) -> one + ". " + other));
+    }
+
+    private String inDuckDb(Statement statement) {
+        return QueryTranslator.toDuckDb(statement, name -> database.get().columnsOf(name));
     }
 
     /** Work that is cancelled may end in any way, also with a part of its answer. Whatever it gives is then dropped. */

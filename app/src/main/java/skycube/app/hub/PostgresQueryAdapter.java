@@ -36,13 +36,8 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
 
     @Override
     public List<Relation> relations() {
-        Schema schema = sql.schema();
-        var relations = new ArrayList<>(List.of(new Relation(
-                Relation.PUBLIC,
-                schema.table(),
-                schema.columnsWithTimes().stream()
-                        .map(PostgresQueryAdapter::typed)
-                        .toList())));
+        String records = sql.schema().table();
+        var relations = new ArrayList<>(List.of(new Relation(Relation.PUBLIC, records, columnsOf(records))));
         try {
             sql.tables(grant.scope())
                     .forEach((name, columns) -> relations.add(new Relation(
@@ -51,6 +46,17 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
         } catch (Problem e) {
             throw refusal(e);
         }
+    }
+
+    /** Most statements read only the records, and so need not have the hub list its queries. */
+    @Override
+    public List<TypedColumn> columnsOf(String name) {
+        Schema schema = sql.schema();
+        return name.equalsIgnoreCase(schema.table())
+                ? schema.columnsWithTimes().stream()
+                        .map(PostgresQueryAdapter::typed)
+                        .toList()
+                : QueryBackend.super.columnsOf(name);
     }
 
     @Override

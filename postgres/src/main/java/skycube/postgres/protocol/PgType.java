@@ -14,7 +14,7 @@ public enum PgType {
     TEXT(25, -1, "text", "VARCHAR"),
     OID(26, 4, "oid", "BIGINT"),
     JSON(114, -1, "json", "JSON"),
-    FLOAT4(700, 4, "real", "FLOAT"),
+    FLOAT4(700, 4, "real", "REAL"),
     FLOAT8(701, 8, "double precision", "DOUBLE"),
     UNKNOWN(705, -2, "unknown", "VARCHAR"),
     BPCHAR(1042, -1, "character", "VARCHAR"),

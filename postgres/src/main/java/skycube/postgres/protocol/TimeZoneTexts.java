@@ -12,7 +12,7 @@ public final class TimeZoneTexts {
 
     /** The groups are the date, the time of day and the zone. pgJDBC sends a date as {@code 2027-01-08 +09}. */
     private static final Pattern TIME =
-            Pattern.compile("(\\d{4}-\\d\\d?-\\d\\d?)([ T][\\d:.]++)? ++([-+][\\d:]++|" + AMBIGUOUS + ")");
+            Pattern.compile("(\\d{4}[-/ ]\\d\\d?[-/ ]\\d\\d?)([ T][\\d:.]++)? ++([-+][\\d:]++|" + AMBIGUOUS + ")");
 
     private TimeZoneTexts() {}
 
@@ -29,7 +29,7 @@ public final class TimeZoneTexts {
     }
 
     /** A text that DuckDB reads as PostgreSQL reads the given one. A type without a zone ignores the text's. */
-    static String respelled(String text, PgType type) {
+    public static String respelled(String text, PgType type) {
         Matcher time = TIME.matcher(text.strip());
         if (!time.matches()) {
             return text;

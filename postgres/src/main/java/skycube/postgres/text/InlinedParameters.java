@@ -61,7 +61,7 @@ public record InlinedParameters(Statement statement, List<Parameter> values) imp
                 || (statement.has(place - 2, "cast", "(") && statement.has(place + 3, "as"))) {
             return !text.startsWith("[");
         }
-        return TimeZoneTexts.needsRespelling(text) || new ValuePosition(statement, place, place + 3, 0).isTimeZone();
+        return TimeZoneTexts.needsRespelling(text);
     }
 
     private static Optional<Parameter> valueAt(Statement statement, int place) {

@@ -3,6 +3,8 @@ package skycube.postgres.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import skycube.postgres.protocol.SqlState;
 
 /** Cuts text into {@link Token}s by PostgreSQL's rules, which are DuckDB's too. It takes linear time. */
@@ -15,11 +17,15 @@ final class Lexer {
     /** DuckDB takes no more either. It bounds the work of finding each parenthesis's partner. */
     private static final int MAX_DEPTH = 1_000;
 
+    private static final Pattern NUMBER = Pattern.compile("\\.?\\d[\\d._]*+([eE][-+]?\\d++)?");
+
     private final String sql;
+    private final Matcher number;
     private int at;
 
     private Lexer(String sql) {
         this.sql = sql;
+        number = NUMBER.matcher(sql);
     }
 
     static List<Token> tokens(String sql) {
@@ -78,8 +84,8 @@ final class Lexer {
         if (first == '$') {
             return afterDollar();
         }
-        if (isDigit(first)) {
-            skipWhile(c -> isDigit(c) || c == '.');
+        if ((isDigit(first) || first == '.') && number.region(at, sql.length()).lookingAt()) {
+            at = number.end();
             return Token.Kind.NUMBER;
         }
         if (isLetter(first)) {

@@ -1,22 +1,13 @@
 package skycube.postgres.text;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 
-/** Gives the casts on a parameter the meaning that they have in PostgreSQL. */
+/** Reads a parameter's text as the type that it is cast to, as PostgreSQL does. Further casts are translated like any other. */
 final class ParameterCasts {
-    /** DuckDB ignores the length of both. */
-    private static final Pattern LIMITED_TEXT =
-            Pattern.compile("(?i)(?:varchar|char(?:acter)? varying) \\( (\\d+) \\)");
-
-    private static final Pattern PADDED_TEXT = Pattern.compile("(?i)char(?:acter)?(?: \\( (\\d+) \\))?");
-
     private ParameterCasts() {}
 
     /** @param toSql it writes a value that needs no further cast */
@@ -34,7 +25,7 @@ final class ParameterCasts {
         }
         String sql = value.typedSql();
         for (String type : casts.subList(done, casts.size())) {
-            sql = cast(sql, type);
+            sql = "CAST(" + sql + " AS " + type + ")";
         }
         return sql;
     }
@@ -53,26 +44,5 @@ final class ParameterCasts {
                         || from == to
                         || (from.isNumber() && (to == PgType.NUMERIC || to == PgType.FLOAT4 || to.isText())))
                 .map(value::as);
-    }
-
-    private static String cast(String sql, String name) {
-        Matcher limited = LIMITED_TEXT.matcher(name);
-        if (limited.matches()) {
-            return cut(sql, limited.group(1));
-        }
-        Matcher padded = PADDED_TEXT.matcher(name);
-        if (padded.matches()) {
-            // PostgreSQL ignores the spaces at its end.
-            return "rtrim(" + cut(sql, Objects.requireNonNullElse(padded.group(1), "1")) + ", ' ')";
-        }
-        // DuckDB's plain DECIMAL has only three places.
-        String type = PgType.named(name)
-                .map(named -> named == PgType.NUMERIC ? "DOUBLE" : named.inDuckDb())
-                .orElse(name);
-        return "CAST(" + sql + " AS " + type + ")";
-    }
-
-    private static String cut(String sql, String length) {
-        return "left(CAST(" + sql + " AS VARCHAR), " + length + ")";
     }
 }

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import skycube.postgres.protocol.Parameter;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
-import skycube.postgres.protocol.TimeZoneTexts;
 
 /** Writes constants in the place of one statement's parameters. Sites can filter only by values that the SQL spells out. An instance is applied once. */
 public final class ParameterFiller implements TokenRewriteRule {
@@ -58,9 +57,6 @@ public final class ParameterFiller implements TokenRewriteRule {
         }
         Parameter value = values.single(use);
         var position = ValuePosition.of(statement, place, use.end(), depth);
-        if (position.isTimeZone() && value.text() instanceof String zone) {
-            TimeZoneTexts.requireUnambiguous(zone);
-        }
         boolean isCount = statement.has(place - 1, "limit") || statement.has(place - 1, "offset");
         if (isCount && value.spellsInteger()) {
             return String.valueOf(value.text()); // The sites' dialect has a count bare.

@@ -2,10 +2,9 @@ package skycube.postgres.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.SqlState;
 
 /** One statement, without its semicolon. */
@@ -13,6 +12,7 @@ public record Statement(List<Token> tokens) {
     public static final Statement EMPTY = new Statement(List.of());
 
     private static final int MAX_PARAMETERS = 65_535;
+    private static final Pattern INSERTED_LIST = Pattern.compile(" (\\[|(NOT )?IN )");
     private static final Token NOTHING = new Token(Token.Kind.SYMBOL, "", "");
 
     private static final Set<String> WORDS_BEFORE_VALUES = Set.of(
@@ -66,19 +66,6 @@ public record Statement(List<Token> tokens) {
                         || has(place - 2, "select", "all"));
     }
 
-    /** The places of the commas between the values in the parentheses that open at that place. */
-    List<Integer> commasWithin(int opening) {
-        var commas = new ArrayList<Integer>();
-        int end = closing(opening);
-        for (int place = opening + 1, depth = 0; place < end; place++) {
-            depth += at(place).nesting();
-            if (depth == 0 && has(place, ",")) {
-                commas.add(place);
-            }
-        }
-        return commas;
-    }
-
     public Statement part(int from, int to) {
         return new Statement(tokens.subList(Math.min(from, to), to));
     }
@@ -92,21 +79,36 @@ public record Statement(List<Token> tokens) {
                 .orElse(0);
     }
 
-    /** Its text in DuckDB's SQL, once its parameters are filled in. */
-    public String asQuestion() {
-        TokenRewriteRule plainTypes = (statement, place) -> statement.qualifiesTypeAt(place)
-                ? Optional.of(new TokenRewriteRule.Replacement(
-                        place + 3, statement.at(place + 2).text()))
-                : Optional.empty();
-        Statement sized = new UnsizedNumberCasts().apply(TokenRewriteRule.OF_QUESTIONS.apply(this));
-        return RowComparisons.spelledOut(plainTypes.apply(sized)).text();
+    /**
+     * The statement without the name of the default schema, and with the constants that stand for parameters cut into tokens. A list of
+     * those stays one token, since it may be very long.
+     */
+    public Statement withPlainTokens() {
+        var plain = new ArrayList<Token>();
+        var space = new StringBuilder();
+        for (int place = 0; place < tokens.size(); place++) {
+            Token token = at(place);
+            space.append(token.before());
+            if (token.isName() && token.value().equals("public") && has(place + 1, ".")) {
+                place++;
+                continue;
+            }
+            boolean isConstant = token.kind() == Token.Kind.INSERTED
+                    && !INSERTED_LIST.matcher(token.text()).lookingAt();
+            plain.addAll(
+                    isConstant
+                            ? Lexer.tokens(space + token.text())
+                            : List.of(new Token(token.kind(), space.toString(), token.text())));
+            space.setLength(0);
+        }
+        return new Statement(plain);
     }
 
     /** Whether {@code pg_catalog} stands at that place in a cast to an ordinary type, which needs no catalog. */
     public boolean qualifiesTypeAt(int place) {
         return has(place, "pg_catalog", ".")
                 && (has(place - 1, "::") || has(place - 1, "as"))
-                && PgType.named(at(place + 2).value()).isPresent();
+                && !at(place + 2).value().matches("reg\\w+|pg_\\w+|\\w+vector|char");
     }
 
     public String text() {

@@ -9,29 +9,6 @@ public interface TokenRewriteRule {
     /** @param end the place after the last token that it replaces */
     record Replacement(int end, String sql) {}
 
-    /** A schema's name is left out, and so is the format of a time that DuckDB reads anyway. Superset writes both. DuckDB has another name for {@code date_bin}. */
-    TokenRewriteRule OF_QUESTIONS = (statement, place) -> {
-        if (statement.at(place).isName()
-                && statement.at(place).value().equals("public")
-                && statement.has(place + 1, ".")) {
-            return Optional.of(new Replacement(place + 2, ""));
-        }
-        if (statement.has(place, "date_bin", "(")) {
-            return Optional.of(new Replacement(place + 1, "time_bucket"));
-        }
-        boolean isDate = statement.has(place, "to_date", "(");
-        if ((isDate || statement.has(place, "to_timestamp", "("))
-                && statement.at(place + 2).kind() == Token.Kind.STRING
-                && statement.has(place + 3, ",")
-                && statement.at(place + 4).value().matches("YYYY-MM-DD( HH24:MI:SS(\\.[UM]S)?)?")
-                && statement.has(place + 5, ")")) {
-            return Optional.of(new Replacement(
-                    place + 6,
-                    (isDate ? "DATE " : "TIMESTAMP ") + statement.at(place + 2).text()));
-        }
-        return Optional.empty();
-    };
-
     /** What to write instead of the tokens from that place on, if anything. */
     Optional<Replacement> at(Statement statement, int place);
 

@@ -28,10 +28,6 @@ record ValuePosition(Statement statement, int start, int end, int depth) {
                 || FUNCTIONS_OF_NUMBERS.stream().anyMatch(this::isFirstArgumentOf);
     }
 
-    boolean isTimeZone() {
-        return statement.has(start - 3, "at", "time", "zone") || isFirstArgumentOf("timezone");
-    }
-
     /** Whether it is a column of the outermost SELECT, so that nothing is computed from it. */
     boolean isWholeColumn() {
         return depth == 0

@@ -1,2 +1,2 @@
-/** A client's SQL as tokens, which is enough to cut it into statements, to fill in parameters and to respell what DuckDB writes otherwise. */
+/** A client's SQL as tokens, which is enough to cut it into statements and to fill in parameters. */
 package skycube.postgres.text;
