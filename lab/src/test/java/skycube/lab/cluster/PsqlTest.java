@@ -98,7 +98,8 @@ class PsqlTest {
                                 "$__timeFilter(ts)",
                                 "ts BETWEEN '%s' AND '%s'"
                                         .formatted(Instant.ofEpochMilli(start - 1_234), Instant.now()))
-                        .replace("$__timeGroupAlias(ts, $__interval)", "floor(extract(epoch from ts)/5)*5 AS \"time\"")
+                        .replace("${__from}", "" + (start - 1_234))
+                        .replace("${__to}", "" + System.currentTimeMillis())
                         .replace("$__interval_ms", "5000")
                         .replace("${site:sqlstring}", "'s0','s1'"))
                 .toList();
