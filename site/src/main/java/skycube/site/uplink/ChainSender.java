@@ -36,9 +36,10 @@ final class ChainSender {
 
     private static final long TURN_MILLIS = 40;
 
-    private record Chain(FrameScheduler scheduler, FrameDelivery delivery, FrameCredit credit, long beganAt) {}
+    private record Chain(FrameSource scheduler, FrameDelivery delivery, FrameCredit credit, long beganAt) {}
 
     private final Uplink.Parts parts;
+    private final ReportSource reports;
     private final SiteSchema schema;
     private final LinkControl budget;
     private final List<HubConnection> hubs;
@@ -60,13 +61,14 @@ final class ChainSender {
     private long bytesSent;
 
     /** @param checkedEpoch gives the {@link Origin#checkedEpoch} */
-    ChainSender(Uplink.Parts parts, List<HubConnection> hubs, LongSupplier checkedEpoch) {
+    ChainSender(Uplink.Parts parts, ReportSource reports, List<HubConnection> hubs, LongSupplier checkedEpoch) {
         this.parts = parts;
+        this.reports = reports;
         this.hubs = hubs;
         this.checkedEpoch = checkedEpoch;
         schema = new SiteSchema(parts.layout().schema(), parts.catalog()::catalog);
         budget = parts.budget();
-        tails = new TailSender(parts.cube(), hubs, parts.memoryBytes());
+        tails = new TailSender(reports, hubs, parts.memoryBytes());
     }
 
     /** Ends the chain and drops the tails, since the log has that history from now on. */
@@ -141,14 +143,15 @@ final class ChainSender {
                     || isOutdated
                     || now.since(running.delivery().heardAt()) > ABANDON_MILLIS) {
                 end();
-            } else if (state == FrameDelivery.State.RENEWAL_DUE) {
+            } else if (state == FrameDelivery.State.RENEWAL_DUE
+                    || running.scheduler().needsNewChain()) {
                 running.scheduler().startOver();
                 beginChain(running.scheduler(), leadingTerm, now);
                 isRenewed = true;
             }
         }
         if (running == null && hubs.stream().anyMatch(HubConnection::isUp)) {
-            beginChain(new FrameScheduler(parts, schema, now), leadingTerm, now);
+            beginChain(reports.beginFrames(now), leadingTerm, now);
             isRenewed = false;
         }
     }
@@ -157,7 +160,7 @@ final class ChainSender {
         if (running != null) {
             SortedMap<Long, List<ViewDemand>> byView = byView(parts.demands().get());
             running.scheduler().demand(byView, now);
-            tails.demand(byView);
+            reports.demand(byView);
         }
     }
 
@@ -175,7 +178,7 @@ final class ChainSender {
         }
     }
 
-    private void send(FrameScheduler scheduler, FrameDelivery delivery, FrameCredit credit, Now now) {
+    private void send(FrameSource scheduler, FrameDelivery delivery, FrameCredit credit, Now now) {
         delivery.poll(now);
         // Looking over every view takes a while, and what gathers meanwhile shares a frame.
         if (now.since(turnAt) < TURN_MILLIS) {
@@ -195,7 +198,7 @@ final class ChainSender {
         if (!delivery.hasRoom()) {
             return;
         }
-        Optional<FrameScheduler.Built> built =
+        Optional<FrameSource.Built> built =
                 scheduler.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now);
         // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
         if (parts.history().get() == history) {
@@ -206,7 +209,7 @@ final class ChainSender {
 
     /** After a large frame there may be more to report, so the next turn comes at once, and tails wait for it. */
     private void sendFrame(
-            FrameScheduler.Built built, FrameScheduler scheduler, FrameDelivery delivery, FrameCredit credit, Now now) {
+            FrameSource.Built built, FrameSource scheduler, FrameDelivery delivery, FrameCredit credit, Now now) {
         credit.onSent(built.frame().length);
         SealDigest newest = parts.catalog().newestMark();
         if (isRenewed && delivery.nextNumber() == 0 && !sentMark.equals(SealDigest.NONE) && !sentMark.equals(newest)) {
@@ -217,13 +220,13 @@ final class ChainSender {
             sentMark = newest;
         }
         FrameMessage.Progress marked = built.progress().with(sentMark);
-        delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
+        delivery.add(new FrameSource.Built(built.frame(), marked), now);
         framesSent++;
         bytesSent += built.frame().length;
         turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
     }
 
-    private void beginChain(FrameScheduler scheduler, long leadingTerm, Now now) {
+    private void beginChain(FrameSource scheduler, long leadingTerm, Now now) {
         var chain = new FrameChainId(leadingTerm, chainsBegun++);
         LOG.info("Beginning {}", chain);
         toldKeptFrom = parts.catalog().keptFrom();

@@ -10,7 +10,7 @@ import skycube.wire.FrameMessage.Ack;
  * what a hub has lately applied without delay. The quicker hub decides, so that a slow one cannot degrade the other's
  * answers.
  */
-final class FrameCredit {
+public final class FrameCredit {
     /** About a refresh of 400 queries, and a few seconds' work for a hub that is starved of CPU. */
     private static final long FIRST_BYTES = 25_000;
 

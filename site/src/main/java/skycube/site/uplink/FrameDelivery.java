@@ -94,7 +94,7 @@ final class FrameDelivery {
     /** @param sent the frames before this had been sent to it directly */
     private record PassedOver(Reader reader, long sent, long since) {}
 
-    private record Kept(FrameScheduler.Built built, long builtAt) {}
+    private record Kept(FrameSource.Built built, long builtAt) {}
 
     private final FrameChainId chain;
     private final Origin origin;
@@ -154,7 +154,7 @@ final class FrameDelivery {
                 / Math.max(1, readers.stream().filter(this::isDirect).count());
     }
 
-    void add(FrameScheduler.Built frame, Now now) {
+    void add(FrameSource.Built frame, Now now) {
         kept.put(next++, new Kept(frame, now.elapsed()));
         keptBytes += frame.frame().length;
         readers.stream().filter(reader -> reader.sent == next - 1).forEach(reader -> send(reader, now));
@@ -327,7 +327,7 @@ final class FrameDelivery {
                 .filter(one -> one.way == reader.way && one.sent == number)
                 .toList();
         Kept frame = requireNonNull(kept.get(number));
-        FrameScheduler.Built built = frame.built;
+        FrameSource.Built built = frame.built;
         int waitedSeconds = (int) (now.since(frame.builtAt) / 1_000);
         HubConnection hubConnection = isDirect(reader) ? reader.hubConnection : lead().hubConnection;
         hubConnection.send(
@@ -350,7 +350,7 @@ final class FrameDelivery {
             boolean overdue = now.since(Math.max(reader.waitingSince, probedAt)) > PROBE_MILLIS;
             if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
                 probedAt = now.elapsed();
-                FrameScheduler.Built last = kept.lastEntry().getValue().built;
+                FrameSource.Built last = kept.lastEntry().getValue().built;
                 lead().hubConnection
                         .send(
                                 new EncodedFrame(

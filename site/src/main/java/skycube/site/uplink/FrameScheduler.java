@@ -38,7 +38,7 @@ import skycube.wire.OrderMessage.TooCostly;
  * its time, the rest of them look only at the groups that have grown. Later still, they leave small groups {@linkplain DeferredGroups
  * unmerged}, until there is nothing to send.
  */
-final class FrameScheduler {
+final class FrameScheduler implements FrameSource {
     /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
     private static final long CUT_GAP_MILLIS = 200;
     /** With no view to report, an empty frame still shows the hubs the site and its time. */
@@ -61,8 +61,6 @@ final class FrameScheduler {
             return 64 - Long.numberOfLeadingZeros(effort >> 12);
         }
     }
-
-    record Built(byte[] frame, Progress progress) {}
 
     /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
     private record Errand(ViewReporter channel, WindowOutbox outbox, long bytes, long urgentBytes) {
@@ -124,20 +122,24 @@ final class FrameScheduler {
         noteLogPosition(cut.position(), now); // A first cut waits for all that the log has told.
     }
 
-    long backlogBytes() {
+    @Override
+    public long backlogBytes() {
         return backlogBytes + tailBytes;
     }
 
     /** Frames tell the hubs of this backlog too. */
-    void setTailBytes(long unsent) {
+    @Override
+    public void setTailBytes(long unsent) {
         tailBytes = unsent;
     }
 
-    long sealedBefore() {
+    @Override
+    public long sealedBefore() {
         return cut.sealedBefore();
     }
 
-    void demand(SortedMap<Long, List<ViewDemand>> byView, Now now) {
+    @Override
+    public void demand(SortedMap<Long, List<ViewDemand>> byView, Now now) {
         var next = new ArrayList<ViewReporter>();
         byView.forEach(
                 (id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
@@ -164,7 +166,8 @@ final class FrameScheduler {
                 : new ViewReporter(parts.cube(), id, view, presentSchema.get());
     }
 
-    void onOrders(Orders orders, Now now) {
+    @Override
+    public void onOrders(Orders orders, Now now) {
         List<Ask> early = orders.asks().stream()
                 .filter(ask -> channels.find(ask.view()) == null)
                 .toList();
@@ -181,7 +184,8 @@ final class FrameScheduler {
     }
 
     /** Keeps loads going, and memory within its budget. */
-    void poll(Consumer<Message> toHubs, Now now) {
+    @Override
+    public void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
         admission.poll(channels, now);
         for (ViewReporter channel : channels.active()) {
@@ -194,7 +198,8 @@ final class FrameScheduler {
     }
 
     /** Both hubs read every frame, so the one with less room decides. */
-    void heed(List<FlowControl> outlooks, Now now) {
+    @Override
+    public void heed(List<FlowControl> outlooks, Now now) {
         outlooks.stream().mapToLong(FlowControl::pace).min().ifPresent(granted -> pace.set(granted, now));
         outlooks.stream().mapToLong(FlowControl::openPace).min().ifPresent(granted -> openPace.set(granted, now));
         for (FlowControl flowControl : outlooks) {
@@ -206,7 +211,8 @@ final class FrameScheduler {
     }
 
     /** If the hubs are late, the windows that already have a backlog leave their small groups to their tails. */
-    void heed(FrameCredit credit) {
+    @Override
+    public void heed(FrameCredit credit) {
         creditBytes = credit.bytesLeft();
         hubWaitMillis = credit.waitMillis();
         if (credit.areHubsLate()) {
@@ -217,7 +223,8 @@ final class FrameScheduler {
     }
 
     /** The next frame is the first of a new chain. The hubs' orders stay, and so do the windows that know what they have sent. */
-    void startOver() {
+    @Override
+    public void startOver() {
         encoder = parts.codec().encoder();
         isStartingOver = true;
         ranOutOfTime = false;
@@ -227,12 +234,14 @@ final class FrameScheduler {
     }
 
     /** The next frame is built even if it is empty. */
-    void breakSilence() {
+    @Override
+    public void breakSilence() {
         builtAt = Now.LONG_AGO;
     }
 
     /** The next frame, if there is anything to say. Call it only when the link can take one. */
-    Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
+    @Override
+    public Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
         timer.beginFrame();
         boolean resumes = !due.isEmpty();
         if (!resumes && !ranOutOfTime && isCutWanted(now)) {
@@ -276,7 +285,8 @@ final class FrameScheduler {
                         parts.cube().silence().present())));
     }
 
-    void close() {
+    @Override
+    public void close() {
         channels.all().forEach(channel -> channel.windows().close());
         parts.cube().stopCutting();
     }

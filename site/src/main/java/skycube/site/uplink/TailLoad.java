@@ -18,7 +18,7 @@ import skycube.wire.pages.GroupSorter;
 import skycube.wire.pages.SortedPage;
 
 /** Loads a tail from some key on, as far as its memory reaches. The cube's threads read and sort it a table at a time. */
-final class TailLoad implements Cube.Overflow {
+public final class TailLoad implements Cube.Overflow {
     /** Larger tables would leave the processor's cache. */
     private static final long MAX_TABLE_BYTES = 8 << 20;
 
@@ -62,7 +62,7 @@ final class TailLoad implements Cube.Overflow {
         return request;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return pages.isDone();
     }
 
@@ -75,7 +75,7 @@ final class TailLoad implements Cube.Overflow {
     }
 
     /** Whether it has the first page that the request wants, or may have once it is done. */
-    boolean serves(TailRequest wanted) {
+    public boolean serves(TailRequest wanted) {
         return wanted.view() == request.view()
                 && wanted.window().equals(request.window())
                 && Arrays.compareUnsigned(request.from(), wanted.from()) <= 0

@@ -3,15 +3,10 @@ package skycube.site.uplink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
-import skycube.cube.ViewDemand;
-import skycube.cube.aggregate.ExactPercentileView;
-import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.TooCostlyException;
@@ -35,7 +30,7 @@ final class TailSender {
     private static final long LEAST_LOAD_BYTES = 1 << 20;
     private static final long RETRY_MILLIS = 5_000;
 
-    private final Cube cube;
+    private final ReportSource reports;
     private final List<HubConnection> hubs;
     private final long loadBytes;
     private final List<TailLoad> loads = new ArrayList<>();
@@ -43,18 +38,13 @@ final class TailSender {
     /** Until these are forgotten, they keep their requests from being tried again. */
     private final List<TailLoad> failed = new ArrayList<>();
 
-    private SortedMap<Long, List<ViewDemand>> demands = new TreeMap<>();
     private long retriedAt = Now.LONG_AGO;
 
     /** @param memoryBytes about what all its loads may hold together */
-    TailSender(Cube cube, List<HubConnection> hubs, long memoryBytes) {
-        this.cube = cube;
+    TailSender(ReportSource reports, List<HubConnection> hubs, long memoryBytes) {
+        this.reports = reports;
         this.hubs = hubs;
         loadBytes = Math.max(LEAST_LOAD_BYTES, memoryBytes / (2 * MOST_LOADS));
-    }
-
-    void demand(SortedMap<Long, List<ViewDemand>> byView) {
-        demands = byView;
     }
 
     /** The log may have another history from now on. */
@@ -86,7 +76,7 @@ final class TailSender {
         if (loads.size() < MOST_LOADS && loads.stream().allMatch(TailLoad::isDone)) {
             wanted.stream()
                     .filter(request -> request.window().end() <= sealedBefore && isUntried(request))
-                    .flatMap(request -> begin(request, epoch).stream())
+                    .flatMap(request -> reports.loadTail(request, epoch, loadBytes).stream())
                     .findFirst()
                     .ifPresent(loads::add);
         }
@@ -137,13 +127,6 @@ final class TailSender {
 
     private boolean isUntried(TailRequest request) {
         return loadFor(request).isEmpty() && failed.stream().noneMatch(load -> load.serves(request));
-    }
-
-    /** Empty while no query that this site knows has that view. */
-    private Optional<TailLoad> begin(TailRequest request, long epoch) {
-        boolean ofValues = !demands.containsKey(request.view());
-        return Optional.ofNullable(demands.get(ofValues ? ExactPercentileView.idOf(request.view()) : request.view()))
-                .map(found -> new TailLoad(cube, found.getFirst().view(), ofValues, request, epoch, loadBytes));
     }
 
     private void onFailed(TailLoad load, Throwable failure, Now now) {

@@ -141,6 +141,10 @@ public final class Uplink implements Endpoint {
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
+        this(parts, new CubeReports(parts));
+    }
+
+    public Uplink(Parts parts, ReportSource reports) {
         this.parts = parts;
         control = new ControlHandler(parts.catalog(), this::fitsRecords);
         hubConnections = parts.layout().hubs().stream()
@@ -148,7 +152,7 @@ public final class Uplink implements Endpoint {
                 .map(hub ->
                         new HubConnection(parts.site().name(), hub, parts.dialer(), parts.tunnels(), parts.budget()))
                 .toList();
-        chains = new ChainSender(parts, hubConnections, restoredLog::storedEpoch);
+        chains = new ChainSender(parts, reports, hubConnections, restoredLog::storedEpoch);
     }
 
     @Override
