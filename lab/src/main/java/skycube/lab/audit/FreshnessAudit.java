@@ -9,7 +9,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.lab.client.Fault;
 import skycube.lab.client.Folders;
@@ -19,23 +21,22 @@ import skycube.lab.load.ReceiptFile;
 
 /**
  * Freshness and time to final, from a recording and the receipts. Freshness is measured for every batch, in each of its
- * windows, for each query, at each hub: from its receipt to the first answer that covers it. All times are
+ * windows, for each query, at each hub: from its receipt to the first answer that covers it. Unfollowed queries are judged by their cold reads. All times are
  * milliseconds.
  */
 public final class FreshnessAudit {
-    private static final long PROMISE_MILLIS = 15_000;
+    static final long PROMISE_MILLIS = 15_000;
 
     private final Map<String, List<Receipt>> receipts;
     private final List<Fault> faults;
     private final long startMillis;
     private final Findings findings;
-    private final Histogram freshness = new Histogram(3);
-    private final Histogram finalLag = new Histogram(3);
-    private final Histogram firstPages = new Histogram(3);
+    private final AnswerTimes times = new AnswerTimes();
+    private final Map<Integer, QueryKind> kinds = new HashMap<>();
     private final Map<Track, Progress> tracks = new HashMap<>();
     private final Map<Span, List<List<Receipt>>> receiptsByWindow = new HashMap<>();
     private final SortedMap<Long, Second> seconds = new TreeMap<>();
-    private RecordingEntry.Begun begun = new RecordingEntry.Begun(List.of(), List.of(), List.of());
+    private RecordingEntry.Begun begun = new RecordingEntry.Begun(List.of(), List.of(), List.of(), List.of());
     private long lastMillis;
     private long lastFinalAfterFaultsMillis;
 
@@ -52,13 +53,24 @@ public final class FreshnessAudit {
     private record Track(int hub, int query, long start) {}
 
     private static final class Progress {
-        /** For each site, how many of its receipts in the window are covered. */
+        final QueryKind kind;
+
+        /** For each site, its receipts in the window, and how many of those are covered. */
+        final List<List<Receipt>> receipts;
+
         final int[] covered;
 
-        boolean isFinal;
+        /** The best of the answers that had every site's seal. */
+        RecordingEntry.@Nullable State sealedState;
 
-        Progress(int sites) {
-            covered = new int[sites];
+        Progress(QueryKind kind, List<List<Receipt>> receipts) {
+            this.kind = kind;
+            this.receipts = receipts;
+            covered = new int[receipts.size()];
+        }
+
+        boolean isBefore(RecordingEntry.State state) {
+            return sealedState == null || sealedState.compareTo(state) < 0;
         }
     }
 
@@ -90,21 +102,21 @@ public final class FreshnessAudit {
                 case RecordingEntry.Seen seen -> onSeen(seen);
                 case RecordingEntry.Broken(String kind, String evidence) -> findings.violation(kind, evidence);
                 case RecordingEntry.Ended(long millis) -> lastMillis = millis;
-                case RecordingEntry.Paged(long millis) -> firstPages.recordValue(millis);
+                case RecordingEntry.Paged(long millis) -> times.firstPages.recordValue(millis);
+                case RecordingEntry.ColdRead read -> onColdRead(read);
+                case RecordingEntry.ColdReadFailed _ -> findings.count("cold reads that failed", 1);
                 case RecordingEntry.Sample _ -> {}
             }
         });
         reportUncovered();
     }
 
-    Histogram freshness() {
-        return freshness;
+    public AnswerTimes times() {
+        return times;
     }
 
     public void print(PrintStream out) {
-        print(out, "freshness", freshness);
-        print(out, "window's end to final", finalLag);
-        print(out, "first page", firstPages);
+        times.print(out);
         if (!faults.isEmpty()) {
             out.printf(
                     "%-44s %,14d%n",
@@ -137,39 +149,81 @@ public final class FreshnessAudit {
         if (seen.millis() >= seen.start() + PROMISE_MILLIS) {
             seconds.merge(seen.millis() / 1000, new Second(0, seen.width()), Second::max);
         }
-        if (seen.state() == RecordingEntry.State.FINAL && !progress.isFinal) {
-            progress.isFinal = true;
-            onFinal(window(track), seen.millis());
+        if (seen.isSealed() && seen.millis() >= window(track).end()) {
+            onSealed(window(track), progress, seen);
         }
     }
 
-    private void onFinal(Span window, long millis) {
-        // Only where no fault came near.
-        if (faults.stream()
-                .allMatch(fault ->
-                        millis < startMillis + fault.atMillis() || window.start() > endMillis(fault) + 60_000)) {
-            finalLag.recordValue(Math.max(0, millis - window.end()));
-        } else if (window.end() <= faultsEndMillis()) {
+    private void onSealed(Span window, Progress progress, RecordingEntry.Seen seen) {
+        long millis = seen.millis();
+        boolean isFinal = seen.state() == RecordingEntry.State.FINAL;
+        // Only windows with traffic count, and only where no fault came near.
+        boolean isCalm = faults.stream()
+                .allMatch(
+                        fault -> millis < startMillis + fault.atMillis() || window.start() > endMillis(fault) + 60_000);
+        if (isCalm && progress.receipts.stream().anyMatch(batches -> !batches.isEmpty())) {
+            Consumer<Histogram> record = histogram -> histogram.recordValue(millis - window.end());
+            if (progress.sealedState == null) {
+                record.accept(times.toSealed);
+            }
+            if (progress.isBefore(RecordingEntry.State.EXACT) && seen.state() != RecordingEntry.State.DEGRADED) {
+                record.accept(times.toExact);
+            }
+            if (progress.isBefore(RecordingEntry.State.FINAL) && isFinal) {
+                record.accept(times.toFinal);
+                record.accept(times.toFinalByKind.computeIfAbsent(progress.kind, _ -> AnswerTimes.histogram()));
+            }
+        } else if (isFinal && progress.isBefore(RecordingEntry.State.FINAL) && window.end() <= faultsEndMillis()) {
             lastFinalAfterFaultsMillis = Math.max(lastFinalAfterFaultsMillis, millis);
         }
+        progress.sealedState = progress.isBefore(seen.state()) ? seen.state() : progress.sealedState;
+    }
+
+    private void onColdRead(RecordingEntry.ColdRead read) {
+        findings.count("cold reads", 1);
+        times.coldReads.recordValue(Math.max(0, read.answers().getFirst().millis() - read.askedMillis()));
+        for (int site = 0; site < begun.sites().size(); site++) {
+            measureColdRead(read, site);
+        }
+    }
+
+    /** The oldest batch that the answers lack says how stale they are. */
+    private void measureColdRead(RecordingEntry.ColdRead read, int site) {
+        long runMillis = read.askedMillis() - startMillis;
+        for (RecordingEntry.Seen seen : read.answers()) {
+            var track = new Track(seen.hub(), seen.query(), seen.start());
+            if (seen.through()[site] == RecordingEntry.Seen.RULED_OUT) {
+                return;
+            }
+            for (Receipt receipt : receiptsIn(window(track)).get(site)) {
+                if (receipt.position() > seen.through()[site]) {
+                    long ageMillis = Math.max(0, seen.millis() - receipt.savedMillis());
+                    if (!isExcused(track, site, receipt, ageMillis)) {
+                        times.unfollowed.record(runMillis, ageMillis);
+                        requireFresh("cold-freshness", track, site, seen.millis(), ageMillis);
+                    }
+                    return;
+                }
+            }
+        }
+        times.unfollowed.record(runMillis, 0);
     }
 
     private void cover(Track track, Progress progress, int site, long position, long millis) {
-        List<Receipt> batches = receiptsIn(window(track)).get(site);
+        List<Receipt> batches = progress.receipts.get(site);
         int end = progress.covered[site];
         while (end < batches.size() && batches.get(end).position() <= position) {
             end++;
         }
         if (end > progress.covered[site]) {
-            measure(track, begun.sites().get(site), batches.subList(progress.covered[site], end), millis);
+            measure(track, progress.kind, site, batches.subList(progress.covered[site], end), millis);
             progress.covered[site] = end;
         }
     }
 
-    private void measure(Track track, String site, List<Receipt> covered, long millis) {
-        String hub = begun.hubs().get(track.hub());
-        List<Fault> excusing =
-                faults.stream().filter(fault -> fault.excuses(site, hub)).toList();
+    private void measure(Track track, QueryKind kind, int site, List<Receipt> covered, long millis) {
+        Histogram ofSite = times.followedBySite.computeIfAbsent(begun.sites().get(site), _ -> AnswerTimes.histogram());
+        Histogram ofKind = times.followedByKind.computeIfAbsent(kind, _ -> AnswerTimes.histogram());
         long worstMillis = 0;
         long second = 0;
         for (Receipt receipt : covered) {
@@ -178,23 +232,36 @@ public final class FreshnessAudit {
                 second = receipt.savedMillis() / 1000;
                 seconds.merge(second, new Second(ageMillis, 0), Second::max);
             }
-            if (excusing.isEmpty() || excusing.stream().noneMatch(fault -> excuses(fault, receipt, ageMillis))) {
-                freshness.recordValue(ageMillis);
+            if (!isExcused(track, site, receipt, ageMillis)) {
+                times.followed.record(receipt.savedMillis() - startMillis, ageMillis);
+                ofSite.recordValue(ageMillis);
+                ofKind.recordValue(ageMillis);
                 worstMillis = Math.max(worstMillis, ageMillis);
             }
         }
-        if (worstMillis > PROMISE_MILLIS) {
+        requireFresh("freshness", track, site, millis, worstMillis);
+    }
+
+    private void requireFresh(String kind, Track track, int site, long millis, long ageMillis) {
+        if (ageMillis > PROMISE_MILLIS) {
             findings.violation(
-                    "freshness",
-                    "%s@%d at %s did not cover a batch that %s saved at %d for %d ms"
-                            .formatted(
-                                    begun.queries().get(track.query()).name(),
-                                    track.start(),
-                                    hub,
-                                    site,
-                                    millis - worstMillis,
-                                    worstMillis));
+                    kind,
+                    begun.query(track.query()).name() + "@" + track.start() + " at "
+                            + begun.hubs().get(track.hub())
+                            + " did not cover a batch that " + begun.sites().get(site) + " saved at "
+                            + (millis - ageMillis)
+                            + " for " + ageMillis + " ms");
         }
+    }
+
+    private boolean isExcused(Track track, int site, Receipt receipt, long ageMillis) {
+        for (Fault fault : faults) {
+            if (excuses(fault, receipt, ageMillis)
+                    && fault.excuses(begun.sites().get(site), begun.hubs().get(track.hub()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A fault excuses the batches whose 15 s it cut into, and those saved up to 15 s after it. */
@@ -221,8 +288,9 @@ public final class FreshnessAudit {
                 RegisteredQuery standing = begun.queries().get(query);
                 for (Span window : standing.windowsWithin(new Span(0, endMillis + standing.windowMillis()))) {
                     var track = new Track(hub, query, window.start());
+                    Progress progress = progress(track);
                     for (int site = 0; site < begun.sites().size(); site++) {
-                        cover(track, progress(track), site, Long.MAX_VALUE, endMillis);
+                        cover(track, progress, site, Long.MAX_VALUE, endMillis);
                     }
                 }
             }
@@ -234,11 +302,17 @@ public final class FreshnessAudit {
     }
 
     private Progress progress(Track track) {
-        return tracks.computeIfAbsent(track, _ -> new Progress(begun.sites().size()));
+        return tracks.computeIfAbsent(
+                track,
+                _ -> new Progress(
+                        kinds.computeIfAbsent(
+                                track.query(),
+                                query -> QueryKind.of(begun.query(query).sql())),
+                        receiptsIn(window(track))));
     }
 
     private Span window(Track track) {
-        return begun.queries().get(track.query()).window(track.start());
+        return begun.query(track.query()).window(track.start());
     }
 
     private List<List<Receipt>> receiptsIn(Span window) {

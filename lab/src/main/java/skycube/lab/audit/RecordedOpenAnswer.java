@@ -12,12 +12,13 @@ import skycube.lab.client.RegisteredQuery;
 record RecordedOpenAnswer(RegisteredQuery query, JsonNode answer) {
     static List<RecordedOpenAnswer> readAll(Path recording) throws IOException {
         var samples = new ArrayList<RecordedOpenAnswer>();
-        var followed = new ArrayList<RegisteredQuery>();
+        var queries = new ArrayList<RegisteredQuery>();
         RecordingEntry.read(recording, event -> {
             if (event instanceof RecordingEntry.Begun begun) {
-                followed.addAll(begun.queries());
+                queries.addAll(begun.queries());
+                queries.addAll(begun.unfollowed());
             } else if (event instanceof RecordingEntry.Sample sample) {
-                samples.add(new RecordedOpenAnswer(followed.get(sample.query()), sample.answer()));
+                samples.add(new RecordedOpenAnswer(queries.get(sample.query()), sample.answer()));
             }
         });
         return samples;

@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import skycube.cube.Span;
 import skycube.lab.client.Clients;
 import skycube.lab.client.CompressedLineFile;
 import skycube.lab.client.NodeHttpClient;
@@ -43,6 +43,7 @@ public final class Recorder implements AutoCloseable {
     private final List<NodeHttpClient> hubs;
     private final List<RegisteredQuery> queries;
     private final List<ClusterLayout.Site> sites;
+    private final RecordingEntry.Begun begun;
     private final CompressedLineFile file;
     private final Tasks tasks = new Tasks();
     private final Map<String, Integer> finalHashes = new ConcurrentHashMap<>();
@@ -51,11 +52,23 @@ public final class Recorder implements AutoCloseable {
     /** @param sampleEvery how often to fetch an open answer and keep it */
     public Recorder(Clients clients, List<RegisteredQuery> queries, Duration sampleEvery, Path folder)
             throws IOException {
+        this(clients, queries, List.of(), sampleEvery, folder);
+    }
+
+    /** @param unfollowed are only read, once {@link #readColdDuring} says when */
+    public Recorder(
+            Clients clients,
+            List<RegisteredQuery> queries,
+            List<RegisteredQuery> unfollowed,
+            Duration sampleEvery,
+            Path folder)
+            throws IOException {
         this.queries = queries;
         hubs = clients.hubs();
         sites = clients.topology().layout().sites();
         file = new CompressedLineFile(folder.resolve(RecordingEntry.FILE_NAME));
-        add(new RecordingEntry.Begun(hubs.stream().map(NodeHttpClient::name).toList(), queries, clients.siteNames()));
+        begun = new RecordingEntry.Begun(clients.hubNames(), queries, unfollowed, clients.siteNames());
+        add(begun);
         for (int hub = 0; hub < hubs.size(); hub++) {
             for (int query = 0; query < queries.size(); query++) {
                 tasks.start(new Follower(hub, query)::follow);
@@ -63,6 +76,11 @@ public final class Recorder implements AutoCloseable {
         }
         tasks.start(() -> sample(sampleEvery));
         hubs.forEach(hub -> tasks.start(() -> timePages(hub)));
+    }
+
+    /** Returns at once. */
+    public void readColdDuring(Span traffic) {
+        hubs.forEach(hub -> tasks.start(() -> new ColdReader(hub, begun, sites, this::add).readDuring(traffic)));
     }
 
     @Override
@@ -113,13 +131,9 @@ public final class Recorder implements AutoCloseable {
     /** One query's stream at one hub. */
     private final class Follower {
         private final int hub;
-        private final int number;
-
         private final RegisteredQuery query;
         private final SelectClauses select;
-        private final boolean filtersPlaces;
-        /** Of a ranking or percentiles. The first page of any other listing holds small groups, by their names. */
-        private final boolean measuresWidth;
+        private final AnswerSummarizer summarizer;
 
         private final Map<Long, JsonNode> open = new HashMap<>();
         private final Set<Long> finalStarts = new HashSet<>();
@@ -127,13 +141,9 @@ public final class Recorder implements AutoCloseable {
 
         Follower(int hub, int number) {
             this.hub = hub;
-            this.number = number;
-
             query = queries.get(number);
             select = SelectClauses.parse(query.sql());
-            filtersPlaces = SelectClauses.namesPlace(select.where());
-            measuresWidth = select.ranking().isPresent()
-                    || select.aggregates().stream().anyMatch(TwoStepAggregate::isPercentile);
+            summarizer = new AnswerSummarizer(hub, number, query, sites);
             oldestOpenMillis = query.fromMillis();
         }
 
@@ -160,7 +170,7 @@ public final class Recorder implements AutoCloseable {
         private void onAnswer(long millis, JsonNode answer) throws IOException {
             long start = answer.at("/window/start").asLong();
             String label = query.name() + "@" + start;
-            RecordingEntry.Seen seen = summary(millis, start, answer);
+            RecordingEntry.Seen seen = summarizer.of(answer, millis);
             add(seen);
             newest.put(seen.state(), seen);
             JsonNode before = open.put(start, answer);
@@ -189,41 +199,6 @@ public final class Recorder implements AutoCloseable {
             while (finalStarts.remove(oldestOpenMillis)) {
                 oldestOpenMillis += query.slideMillis();
             }
-        }
-
-        private RecordingEntry.Seen summary(long millis, long start, JsonNode answer) {
-            Set<String> missing =
-                    answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
-            // A site that an answer forgets is taken as missing, unless there can be a reason to leave it out.
-            long[] through = sites.stream()
-                    .mapToLong(site -> answer.path("sites")
-                            .path(site.name())
-                            .path("through")
-                            .asLong(
-                                    missing.contains(site.name())
-                                                    || (!filtersPlaces && site.existsIn(query.window(start)))
-                                            ? RecordingEntry.Seen.MISSING
-                                            : RecordingEntry.Seen.RULED_OUT))
-                    .toArray();
-            RecordingEntry.State state = answer.path("final").asBoolean()
-                    ? RecordingEntry.State.FINAL
-                    : answer.path("exact").asBoolean() ? RecordingEntry.State.EXACT : RecordingEntry.State.DEGRADED;
-            return new RecordingEntry.Seen(
-                    millis, hub, number, start, state, measuresWidth ? width(answer) : 0, through);
-        }
-
-        private static int width(JsonNode answer) {
-            return (int) Math.round(10_000
-                    * answer.path("rows")
-                            .valueStream()
-                            .flatMap(row -> row.path("_bounds").valueStream())
-                            .mapToDouble(bounds -> bounds.path(1).isNumber()
-                                    ? 1
-                                            - bounds.path(0).asDouble()
-                                                    / Math.max(1, bounds.path(1).asDouble())
-                                    : 1)
-                            .max()
-                            .orElse(0));
         }
     }
 }

@@ -19,22 +19,30 @@ import skycube.lab.client.RegisteredQuery;
     @Type(RecordingEntry.Seen.class),
     @Type(RecordingEntry.Sample.class),
     @Type(RecordingEntry.Paged.class),
+    @Type(RecordingEntry.ColdRead.class),
+    @Type(RecordingEntry.ColdReadFailed.class),
     @Type(RecordingEntry.Broken.class),
     @Type(RecordingEntry.Ended.class)
 })
 public sealed interface RecordingEntry {
     String FILE_NAME = "recording.ndjson.zst";
 
-    /** The first line. The others name hubs, queries and sites by their places in these lists. */
-    record Begun(List<String> hubs, List<RegisteredQuery> queries, List<String> sites) implements RecordingEntry {}
+    /** The first line. The others name hubs, queries and sites by their places in these lists. The unfollowed queries count on from the followed. */
+    record Begun(List<String> hubs, List<RegisteredQuery> queries, List<RegisteredQuery> unfollowed, List<String> sites)
+            implements RecordingEntry {
+        RegisteredQuery query(int number) {
+            return number < queries.size() ? queries.get(number) : unfollowed.get(number - queries.size());
+        }
+    }
 
     /**
      * An answer came.
      *
+     * @param isSealed whether every site that it covers is complete, and none is missing
      * @param width the widest bounds of a whole number on the first page, in ten-thousandths of the upper bound
      * @param through for each site, the position covered, or {@link #MISSING} or {@link #RULED_OUT}
      */
-    record Seen(long millis, int hub, int query, long start, State state, int width, long[] through)
+    record Seen(long millis, int hub, int query, long start, State state, boolean isSealed, int width, long[] through)
             implements RecordingEntry {
         static final long MISSING = -1;
         static final long RULED_OUT = -2;
@@ -51,6 +59,11 @@ public sealed interface RecordingEntry {
 
     /** The first page of an open answer took that long to fetch. */
     record Paged(long millis) implements RecordingEntry {}
+
+    /** The newest windows of an unfollowed query were read, one after the other and the oldest first. */
+    record ColdRead(long askedMillis, List<Seen> answers) implements RecordingEntry {}
+
+    record ColdReadFailed(long askedMillis) implements RecordingEntry {}
 
     /** A violation that the recorder found by itself. */
     record Broken(String kind, String evidence) implements RecordingEntry {}

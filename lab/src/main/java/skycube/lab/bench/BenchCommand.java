@@ -8,7 +8,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +29,9 @@ import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.RegisteredQuery;
+import skycube.lab.client.Tasks;
 import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.CorePinning;
 import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.cluster.TopologyBuilder;
 
@@ -36,6 +40,8 @@ import skycube.lab.cluster.TopologyBuilder;
         description =
                 "Lab: run a cluster on this machine, audit its answers, and print bytes, freshness, CPU and memory.")
 public final class BenchCommand implements Subcommand, Callable<Integer> {
+    private static final int USUAL_HUB_CORES = 8;
+
     @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
     private int sites = 3;
 
@@ -63,15 +69,24 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             description = "Keep records, roll-ups and finals for this long, such as 8m. Narrow --audit to fit.")
     private @Nullable String retention;
 
+    @Option(
+            names = "--hub-cores",
+            paramLabel = "N",
+            description = "Pin each hub to this many cores of its own, or 0 not to."
+                    + " The default is 8 with --light on 32 cores or more, and otherwise 0.")
+    private @Nullable Integer hubCores;
+
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
     private final Findings findings = new Findings();
+    private final Map<String, String> timeSpent = new ConcurrentSkipListMap<>();
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Path out = Folders.fresh(named, "skycube-bench");
-        TopologyBuilder blueprint = TopologyBuilder.local(sites);
+        TopologyBuilder blueprint =
+                workload.isLight() ? TopologyBuilder.localForLightSites(sites) : TopologyBuilder.local(sites);
         if (retention != null) {
             for (String kept : List.of("records", "minutes", "hours", "finals")) {
                 blueprint.root().withObject("retention").put(kept, retention);
@@ -79,18 +94,23 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         }
         Topology topology = blueprint.write(out.resolve(Cluster.TOPOLOGY));
         workload.faults(topology);
+        CorePinning cores = CorePinning.of(topology.layout().hubs(), coresPerHub());
+        cores.pinThisProcess();
+        workload.runOnOneMachine(cores);
         NodeLaunchSettings launcher =
                 workload.sized(project == null ? NodeLaunchSettings.ofThisBuild() : NodeLaunchSettings.of(project));
         try (var cluster =
                 new Cluster(out.resolve(Cluster.TOPOLOGY), launcher, out.resolve("data"), out.resolve("logs"))) {
+            cluster.pin(cores);
             AgedClusterSetup aged = age == null ? null : new AgedClusterSetup(blueprint, workload, parseAge(age), out);
-            long startMillis = run(cluster, aged, out);
+            long startMillis = run(cluster, cores, aged, out);
             if (aged != null) {
                 aged.check(cluster.clients(), workload.span(startMillis), findings);
                 aged.print(System.out, workload.span(startMillis));
             }
             var figures = new RunStatistics(topology, workload, startMillis, out, findings);
             figures.print(System.out);
+            timeSpent.values().forEach(System.out::print);
             figures.writeSeconds(out);
             if (workload.isLight()) {
                 workload.auditLightSites(cluster.clients(), startMillis, out, out, findings);
@@ -101,6 +121,11 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             Folders.delete(out.resolve("data"));
         }
         return findings.print(System.out);
+    }
+
+    private int coresPerHub() {
+        boolean hasRoom = Runtime.getRuntime().availableProcessors() >= 4 * USUAL_HUB_CORES;
+        return hubCores != null ? hubCores : workload.isLight() && hasRoom ? USUAL_HUB_CORES : 0;
     }
 
     private Duration parseAge(String text) {
@@ -116,19 +141,35 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     }
 
     /** Returns when the traffic started. */
-    private long run(Cluster cluster, @Nullable AgedClusterSetup aged, Path out)
+    private long run(Cluster cluster, CorePinning cores, @Nullable AgedClusterSetup aged, Path out)
             throws IOException, InterruptedException {
         try (var share = new MachineBenchRunner(cluster, workload, out)) {
             share.start(_ -> true);
+            if (workload.isLight()) {
+                System.out.printf("%,d of %,d light sites are twins.%n", sites - share.originals(), sites);
+            }
             try (var observer = new QueryObserver(cluster.clients(), workload, out)) {
                 long startMillis = aged == null ? WorkloadOptions.nextStartMillis() : aged.startMillis();
                 System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
-                share.run(startMillis);
-                observer.awaitEnd(startMillis, findings);
+                try (var tasks = new Tasks()) {
+                    tasks.start(() -> share.run(startMillis));
+                    tasks.start(() -> observer.awaitEnd(startMillis, findings));
+                    measureTime(cluster, workload.steadySpan(startMillis), cores, tasks);
+                    tasks.join();
+                }
+                share.stopMeters();
                 cluster.crashes().forEach(crash -> findings.violation("crash", crash));
                 return startMillis;
             }
         }
+    }
+
+    private void measureTime(Cluster cluster, Span span, CorePinning cores, Tasks tasks) {
+        for (NodeHttpClient hub : cluster.clients().hubs()) {
+            tasks.start(() -> timeSpent.put(hub.name(), HubTimeMeter.measure(cluster.node(hub.name()), hub, span)));
+        }
+        tasks.start(() ->
+                timeSpent.put("lab", LabLoadMeter.measure(span, cores.lab().size())));
     }
 
     private void auditAndCompare(Clients clients, long startMillis, RunStatistics figures, Path out)

@@ -1,12 +1,16 @@
 package skycube.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.lab.client.Clients;
 import skycube.lab.client.CompressedLineFile;
@@ -55,6 +59,11 @@ public final class MachineBenchRunner implements AutoCloseable {
         return clients.siteNames().stream().filter(cluster.links()::containsKey).toList();
     }
 
+    /** How many of the topology's light sites make their own frames. */
+    int originals() {
+        return requireNonNull(lightSites).traffic().groups().size();
+    }
+
     /** Feeds the sites here from that time on, and returns when all is saved and every fault has ended. */
     public void run(long startMillis) throws IOException, InterruptedException {
         Span span = workload.span(startMillis);
@@ -81,6 +90,9 @@ public final class MachineBenchRunner implements AutoCloseable {
     /** Completes the meters' files. */
     public void stopMeters() throws IOException {
         meters.close();
+        if (lightSites != null) {
+            lightSites.writeFrameTimes(out);
+        }
     }
 
     @Override
@@ -97,8 +109,11 @@ public final class MachineBenchRunner implements AutoCloseable {
     private void startLightSites() {
         if (!sites().isEmpty()) {
             lightSites = new LightSites(clients.topology(), workload.lightTraffic(clients));
-            for (String site : sites()) {
-                lightSites.start(clients.topology().site(site), cluster.data());
+            Set<String> here = Set.copyOf(sites());
+            for (List<SiteLocation> group : lightSites.traffic().groups()) {
+                if (here.contains(group.getFirst().site())) {
+                    lightSites.start(group, cluster.data());
+                }
             }
         }
     }
@@ -114,7 +129,7 @@ public final class MachineBenchRunner implements AutoCloseable {
     private void meter(String member, Optional<SiteRecordSource> feed, long startMillis)
             throws IOException, InterruptedException {
         Link link = cluster.link(member);
-        List<NodeProcess> nodes = cluster.nodesOf(member);
+        List<NodeProcess> nodes = lightSites != null && feed.isPresent() ? List.of() : cluster.nodesOf(member);
         try (var file = new CompressedLineFile(out.resolve(member + MeterReading.SUFFIX))) {
             for (long millis = startMillis; ; millis += 1000) {
                 Wait.until(millis);

@@ -35,19 +35,28 @@ public final class QueryObserver implements AutoCloseable {
                     () -> hub.role().isPresent());
         }
         long began = System.nanoTime();
-        List<RegisteredQuery> registered = RegisteredQuery.register(clients.hubs(), workload.queries(clients));
+        List<RegisteredQuery> registered = workload.isLight()
+                // Otherwise a run's load would depend on whether a window of five minutes happens to begin in it.
+                ? RegisteredQuery.registerWithOpenWindows(
+                        clients.hubs(), workload.queries(clients), System.currentTimeMillis())
+                : RegisteredQuery.register(clients.hubs(), workload.queries(clients));
         System.out.printf("Registered %,d queries in %.1f s.%n", registered.size(), (System.nanoTime() - began) / 1e9);
         // An aged cluster would otherwise stream all the finals of its past.
         followed = workload.followed(clients, registered).stream()
                 .map(query -> query.startingAt(System.currentTimeMillis()))
                 .toList();
         recorder = new Recorder(
-                clients, followed, Duration.ofMillis(workload.span(0).length() / MAX_SAMPLES), out);
+                clients,
+                followed,
+                registered.subList(followed.size(), registered.size()),
+                Duration.ofMillis(workload.span(0).length() / MAX_SAMPLES),
+                out);
     }
 
     /** Returns once the traffic is over and all its windows are final, or the time for that has passed. */
     public void awaitEnd(long startMillis, Findings findings) throws IOException, InterruptedException {
         Span span = workload.span(startMillis);
+        recorder.readColdDuring(span);
         new QueryChurnGenerator(clients.hubs(), workload.queries(clients), workload.changesPerSecond()).run(span);
         Wait.until(span.end() + AFTERWARDS_MILLIS);
         // Under a short retention the older finals are gone, or would go during the wait.

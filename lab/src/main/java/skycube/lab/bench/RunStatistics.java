@@ -19,6 +19,7 @@ import skycube.cube.Span;
 import skycube.lab.audit.Findings;
 import skycube.lab.audit.FreshnessAudit;
 import skycube.lab.client.Fault;
+import skycube.lab.light.FrameTimes;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
 
@@ -34,19 +35,21 @@ public final class RunStatistics {
     private final Span steady;
     private final Span span;
     private final FreshnessAudit timing;
+    private final PhaseTable phases;
 
     public RunStatistics(Topology topology, WorkloadOptions workload, long startMillis, Path folder, Findings findings)
             throws IOException {
         meters = MeterReading.readAll(folder);
-        receipts = ReceiptFile.readAll(folder).values().stream()
-                .flatMap(List::stream)
-                .toList();
+        SortedMap<String, List<Receipt>> receiptsBySite = ReceiptFile.readAll(folder);
+        receipts = receiptsBySite.values().stream().flatMap(List::stream).toList();
         hubs = topology.layout().hubs();
         sites = topology.sites().stream().map(Topology.Site::name).toList();
         faults = workload.faults(topology);
         span = workload.span(startMillis);
         steady = workload.steadySpan(startMillis);
         timing = FreshnessAudit.of(folder, faults, startMillis, findings);
+        phases = new PhaseTable(
+                timing.times(), workload.lightSites(topology), receiptsBySite, FrameTimes.readAll(folder), span);
         Stream.concat(hubs.stream(), sites.stream())
                 .filter(member -> readings(member).ceilingKey(span.end()) == null)
                 .forEach(member -> findings.violation("not-measured", member + " has no meter to the end of the run"));
@@ -96,6 +99,7 @@ public final class RunStatistics {
             line(out, "resident MB, largest site node", peakMegabytes(sites));
             line(out, "raw NDJSON kB per site-minute", perSiteMinute(sites, MeterReading::rawBytes));
         }
+        phases.print(out);
     }
 
     /**

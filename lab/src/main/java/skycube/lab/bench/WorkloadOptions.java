@@ -17,6 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.CommandFailure;
 import skycube.app.topology.Topology;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.lab.audit.FinalsReader;
 import skycube.lab.audit.Findings;
@@ -26,17 +27,29 @@ import skycube.lab.client.Clients;
 import skycube.lab.client.Fault;
 import skycube.lab.client.RegisteredQuery;
 import skycube.lab.client.Wait;
+import skycube.lab.cluster.CorePinning;
 import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.lab.light.LightOptions;
 import skycube.lab.light.LightTraffic;
+import skycube.lab.light.TwinPlan;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
+import skycube.lab.traffic.HarshQueryMix;
 import skycube.lab.traffic.Query;
 import skycube.lab.traffic.QueryMixGenerator;
+import skycube.wire.ClusterLayout;
 
 /** What a run asks of a cluster, as a picocli mixin. */
 public final class WorkloadOptions {
     private static final long MINUTE_MILLIS = 60_000;
+    private static final int SHARED_HUB_HEAP_MEGABYTES = 6_144;
+    private static final int PINNED_HUB_HEAP_MEGABYTES = 14_000;
+
+    /** Named as they are typed. */
+    private enum Mix {
+        usual,
+        harsh
+    }
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
@@ -55,6 +68,9 @@ public final class WorkloadOptions {
             paramLabel = "N",
             description = "The three headline queries, or more (default: ${DEFAULT-VALUE}).")
     private int queries = 3;
+
+    @Option(names = "--mix", description = "Of the queries after those: usual or harsh (default: ${DEFAULT-VALUE}).")
+    private Mix mix = Mix.usual;
 
     @Option(names = "--refresh", paramLabel = "SECONDS", description = "Give every query this refresh.")
     private int refreshSeconds;
@@ -80,7 +96,8 @@ public final class WorkloadOptions {
     @Option(
             names = "--follow",
             paramLabel = "N",
-            description = "Follow and audit only the first N queries (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Follow only the first N queries, and sample the others by reads (default: ${DEFAULT-VALUE}).")
     private int follow = 400;
 
     @Option(
@@ -104,8 +121,8 @@ public final class WorkloadOptions {
     @Option(names = "--site-heap-mb", description = "Default: ${DEFAULT-VALUE}.")
     private int siteHeapMegabytes = 2_048;
 
-    @Option(names = "--hub-heap-mb", description = "Default: ${DEFAULT-VALUE}.")
-    private int hubHeapMegabytes = 6_144;
+    @Option(names = "--hub-heap-mb", description = "Default: 6,144, or 14,000 for a hub with cores of its own.")
+    private int hubHeapMegabytes;
 
     @Option(names = "--fault", paramLabel = "FAULT", description = Fault.HELP)
     private List<String> faults = new ArrayList<>();
@@ -120,6 +137,14 @@ public final class WorkloadOptions {
 
     public boolean isLight() {
         return isLight;
+    }
+
+    /** Says that the whole run is on those cores of this machine, and takes the defaults that follow from that. */
+    void runOnOneMachine(CorePinning cores) {
+        light.allowTwins(cores.lab().size());
+        if (hubHeapMegabytes == 0 && !cores.byHub().isEmpty()) {
+            hubHeapMegabytes = PINNED_HUB_HEAP_MEGABYTES;
+        }
     }
 
     public TrafficOptions traffic() {
@@ -173,7 +198,11 @@ public final class WorkloadOptions {
     }
 
     public List<Query> queries(Clients clients) {
-        List<Query> mix = QueryMixGenerator.mix(queries, traffic.profile(), clients.places());
+        List<SiteLocation> places = clients.places();
+        List<Query> mix = switch (this.mix) {
+            case usual -> QueryMixGenerator.mix(queries, traffic.profile(), places);
+            case harsh -> HarshQueryMix.mix(queries, traffic.profile(), places, traffic.rate() * places.size());
+        };
         return IntStream.range(0, mix.size())
                 .mapToObj(place -> {
                     int refresh =
@@ -196,7 +225,20 @@ public final class WorkloadOptions {
     }
 
     public LightTraffic lightTraffic(Clients clients) {
-        return new LightTraffic(clients.topology(), traffic, light, queries(clients));
+        return new LightTraffic(
+                clients.topology().schema(), lightSites(clients.topology()), traffic, light, queries(clients));
+    }
+
+    /** In the topology's order. */
+    List<TwinPlan.Site> lightSites(Topology topology) {
+        List<Fault> all = faults(topology);
+        var sites = new ArrayList<TwinPlan.Site>();
+        for (ClusterLayout.Site site : topology.layout().sites()) {
+            List<Fault> own =
+                    all.stream().filter(fault -> fault.hits(site.name(), false)).toList();
+            sites.add(new TwinPlan.Site(site.place(), light.size(sites.size()), own, roundTripMillis(sites.size())));
+        }
+        return sites;
     }
 
     /** Writes the floods into the playlists. Inflicted by the clock, they would begin at seconds that no audit knows. */
@@ -231,15 +273,19 @@ public final class WorkloadOptions {
     }
 
     public NodeLaunchSettings sized(NodeLaunchSettings launcher) {
-        return launcher.withHeaps(siteHeapMegabytes, hubHeapMegabytes);
+        return launcher.withHeaps(
+                siteHeapMegabytes, hubHeapMegabytes > 0 ? hubHeapMegabytes : SHARED_HUB_HEAP_MEGABYTES);
     }
 
     /** Makes the link of a site or a hub. */
     public Function<String, Link> links(Clients clients) {
         List<String> sites = clients.siteNames();
         return member -> sites.contains(member)
-                ? new Link(
-                        megabits, Duration.ofMillis(roundTripsMillis[sites.indexOf(member) % roundTripsMillis.length]))
+                ? new Link(megabits, Duration.ofMillis(roundTripMillis(sites.indexOf(member))))
                 : new Link(hubMegabits, Duration.ofMillis(100));
+    }
+
+    private long roundTripMillis(int site) {
+        return roundTripsMillis[site % roundTripsMillis.length];
     }
 }

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import skycube.cube.Span;
 import skycube.lab.traffic.Query;
@@ -25,6 +27,23 @@ public record RegisteredQuery(String name, String sql, long windowMillis, long s
     /** Registers the queries at alternate hubs, and returns once every hub knows them all. */
     public static List<RegisteredQuery> register(List<NodeHttpClient> hubs, List<Query> queries)
             throws IOException, InterruptedException {
+        return register(hubs, queries, Query::definition);
+    }
+
+    /** The same, with every window that is open at that time, as a query has that has stood for long. */
+    public static List<RegisteredQuery> registerWithOpenWindows(
+            List<NodeHttpClient> hubs, List<Query> queries, long millis) throws IOException, InterruptedException {
+        return register(hubs, queries, query -> {
+            long slideMillis = 1_000L * query.slideSeconds();
+            var body = new TreeMap<String, Object>(query.definition());
+            body.put("since", millis - millis % slideMillis + slideMillis - 1_000L * query.windowSeconds());
+            return body;
+        });
+    }
+
+    private static List<RegisteredQuery> register(
+            List<NodeHttpClient> hubs, List<Query> queries, Function<Query, Object> bodies)
+            throws IOException, InterruptedException {
         var registered = new ConcurrentHashMap<String, RegisteredQuery>();
         var slots = new Semaphore(128); // As many as `skycube query apply` has under way.
         try (var tasks = new Tasks()) {
@@ -34,7 +53,7 @@ public record RegisteredQuery(String name, String sql, long windowMillis, long s
                 slots.acquire();
                 tasks.start(() -> {
                     try {
-                        registered.put(query.name(), register(hub, query));
+                        registered.put(query.name(), register(hub, query, bodies.apply(query)));
                     } finally {
                         slots.release();
                     }
@@ -85,10 +104,11 @@ public record RegisteredQuery(String name, String sql, long windowMillis, long s
         return "/v1/queries/%s/windows/%d?limit=%d".formatted(name, startMillis, limit);
     }
 
-    private static RegisteredQuery register(NodeHttpClient hub, Query query) throws IOException, InterruptedException {
+    private static RegisteredQuery register(NodeHttpClient hub, Query query, Object body)
+            throws IOException, InterruptedException {
         var reply = new AtomicReference<NodeHttpClient.Reply>();
         Wait.until(hub + " to take " + query.name(), PATIENCE, () -> {
-            reply.set(hub.put("/v1/queries/" + query.name(), query.definition()));
+            reply.set(hub.put("/v1/queries/" + query.name(), body));
             return requireNonNull(reply.get()).status() < 500;
         });
         NodeHttpClient.Reply last = requireNonNull(reply.get());

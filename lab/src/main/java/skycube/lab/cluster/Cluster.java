@@ -36,6 +36,7 @@ public final class Cluster implements AutoCloseable {
     private final Path logs;
     private final Map<String, NodeProcess> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, Link> links = new ConcurrentHashMap<>();
+    private volatile CorePinning pinning = new CorePinning(Map.of(), List.of());
 
     /** Starts nothing yet. The topology is read anew at each use, so it may be changed while the cluster runs. */
     public Cluster(Path topologyFile, NodeLaunchSettings launcher, Path data, Path logs) throws IOException {
@@ -64,6 +65,11 @@ public final class Cluster implements AutoCloseable {
             cluster.close();
             throw failure;
         }
+    }
+
+    /** Call it before any node is started. */
+    public void pin(CorePinning cores) {
+        pinning = cores;
     }
 
     public Clients clients() {
@@ -115,7 +121,8 @@ public final class Cluster implements AutoCloseable {
     public NodeProcess node(String name, Path topology) {
         return nodes.computeIfAbsent(name, _ -> {
             boolean isHub = clients().hubNames().contains(name);
-            var command = new ArrayList<>(launcher.command());
+            var command = new ArrayList<>(pinning.prefixOf(name));
+            command.addAll(launcher.command());
             command.addAll(List.of(isHub ? "hub" : "site", "--topology", topology.toString(), "--node", name));
             return new NodeProcess(
                     command,

@@ -94,13 +94,27 @@ public final class NodeProcess {
 
     /** Zero while it is down, and on systems without {@code /proc}. */
     public synchronized long residentBytes() {
+        return 1024 * countIn("status", "VmRSS:");
+    }
+
+    /** What it has written to disks since it last started. Zero likewise. */
+    public synchronized long writtenBytes() {
+        return countIn("io", "write_bytes:");
+    }
+
+    /** None while it is down. */
+    public synchronized List<ThreadTimes> threads() {
+        return process == null ? List.of() : ThreadTimes.of(process.pid());
+    }
+
+    private long countIn(String procFile, String label) {
         if (process == null) {
             return 0;
         }
         try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), procFile)).stream()
+                    .filter(line -> line.startsWith(label))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException unknown) {
             return 0;

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import skycube.app.security.ClusterIdFile;
@@ -25,6 +27,7 @@ public final class TopologyBuilder {
     private static final List<String> REGIONS = List.of("europe", "americas", "asia", "africa", "oceania");
     private static final String LOOPBACK = "127.0.0.1";
     private static final int NODES = 3;
+    private static final int LIGHT_SITES_PER_ADDRESS = 100;
 
     private final ObjectNode root =
             NodeHttpClient.JSON.createObjectNode().put("secrets", "secrets").put("https", false);
@@ -47,6 +50,29 @@ public final class TopologyBuilder {
         var blueprint = new TopologyBuilder(List.of(LOOPBACK, LOOPBACK), _ -> Ports.take(), true);
         for (int site = 0; site < sites; site++) {
             blueprint.addSite(List.of(LOOPBACK));
+        }
+        return blueprint;
+    }
+
+    /**
+     * The same for any number of light sites. Each hundred has a loopback address of its own, on which it uses the same
+     * ports as the first hundred.
+     */
+    public static TopologyBuilder localForLightSites(int sites) {
+        var ports = new ArrayList<Integer>();
+        var usedByHost = new HashMap<String, Integer>();
+        var blueprint = new TopologyBuilder(
+                List.of(LOOPBACK, LOOPBACK),
+                host -> {
+                    int used = usedByHost.merge(host, 1, Integer::sum);
+                    if (ports.size() < used) {
+                        ports.add(Ports.take());
+                    }
+                    return ports.get(used - 1);
+                },
+                true);
+        for (int site = 0; site < sites; site++) {
+            blueprint.addSite(List.of("127.0.0." + (1 + site / LIGHT_SITES_PER_ADDRESS)));
         }
         return blueprint;
     }

@@ -11,10 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import skycube.app.NodeSetup;
 import skycube.app.SystemClock;
 import skycube.app.link.LinkLoop;
@@ -24,43 +25,43 @@ import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
-import skycube.hub.SiteDemands;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
 import skycube.lab.load.SiteRecordSource;
-import skycube.site.CatalogAndVoteLog;
+import skycube.site.uplink.CubeReports;
 import skycube.site.uplink.OutboxBudget;
+import skycube.site.uplink.ReportSource;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
-import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
-import skycube.wire.VoteReply;
-import skycube.wire.VoteRequest;
-import skycube.wire.VoterState;
-import skycube.wire.vote.SealDigest;
-import skycube.wire.vote.SealDigestHistory;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
     private static final long UPLINK_MEMORY_BYTES = 256 << 20;
     private static final long WARM_UP_MILLIS = 15_000;
+    private static final LogHistory HISTORY = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
 
     private final Topology topology;
+    private final ClusterLayout layout;
     private final LightTraffic traffic;
     private final ExecutorService loader = Executors.newWorkStealingPool();
 
     private final List<LinkLoop> loops = new ArrayList<>();
 
     private final Map<String, PlaybackCube> cubes = new HashMap<>();
+    private final Map<String, FrameTimer> timers = new HashMap<>();
+    private final Map<Long, SignedEntry> catalogEntries = new ConcurrentHashMap<>();
 
     /** Totals the traffic ahead of time, which takes seconds, so that no uplink waits for it. */
     public LightSites(Topology topology, LightTraffic traffic) {
         this.topology = topology;
         this.traffic = traffic;
+        layout = topology.layout();
         warmUp(traffic.prepare());
     }
 
@@ -68,32 +69,35 @@ public final class LightSites implements AutoCloseable {
         return traffic;
     }
 
-    /** Starts a site's uplink under the name of its first node. */
-    public void start(Topology.Site site, Path data) {
-        String name = site.nodes().getFirst().name();
-        var cube = new PlaybackCube(traffic.playlist(site.name()), loader, System::currentTimeMillis);
+    /** Starts the uplinks of an original and its twins, each under the name of its site's first node. */
+    public void start(List<SiteLocation> group, Path data) {
+        PlaybackCube cube = newCube(group.getFirst());
+        var demands = new GroupDemands(traffic::plan, group, cube);
         var loop = new LinkLoop();
-        loops.add(loop);
-        LogHistory history = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
-        var keeper = new Keeper(cube, new SiteDemands(traffic::plan, site.name()));
-        loop.start(new Uplink(new Uplink.Parts(
-                topology.layout(),
-                site.layout(),
+        Uplink.Parts original = parts(
+                group.getFirst(),
                 cube,
-                keeper,
-                () -> keeper.demands,
-                () -> OptionalLong.of(1),
-                () -> history,
-                NodeSetup.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
-                        .dialer(loop),
-                Collections.emptySortedMap(),
-                FrameCodec.STANDARD,
-                new LinkCongestionController(),
-                new SecureRandom(),
-                UPLINK_MEMORY_BYTES,
-                OutboxBudget.UNLIMITED,
-                SystemClock::elapsed)));
-        cubes.put(site.name(), cube);
+                new LightSiteLog(cube::sealedBefore, catalogEntries, demands::onCatalog),
+                demands::demands,
+                loop,
+                data);
+        var twins = new TwinGroup(new CubeReports(original));
+        // A twin that joined after the original's first frame would need a new chain at once.
+        for (SiteLocation twin : group.subList(1, group.size())) {
+            var own = new LinkLoop();
+            var log = new LightSiteLog(cube::sealedBefore, catalogEntries, _ -> {});
+            start(
+                    own,
+                    parts(twin, newCube(twin), log, List::of, own, data),
+                    timer -> twins.addTwin(twin.site(), timer));
+        }
+        start(loop, original, twins::original);
+    }
+
+    public void writeFrameTimes(Path folder) throws IOException {
+        for (var site : timers.entrySet()) {
+            FrameTimes.write(site.getValue().times(), site.getKey(), folder);
+        }
     }
 
     /** Gives a started site records in a span that lies ahead, and writes the receipts that they will earn. */
@@ -112,11 +116,52 @@ public final class LightSites implements AutoCloseable {
         loops.forEach(LinkLoop::close);
     }
 
+    private PlaybackCube newCube(SiteLocation place) {
+        var cube = new PlaybackCube(traffic.playlist(place.site()), loader, System::currentTimeMillis);
+        cubes.put(place.site(), cube);
+        return cube;
+    }
+
+    private Uplink.Parts parts(
+            SiteLocation place,
+            PlaybackCube cube,
+            LightSiteLog log,
+            Supplier<List<ViewDemand>> demands,
+            LinkLoop loop,
+            Path data) {
+        Topology.Site site = topology.site(place.site());
+        String node = site.nodes().getFirst().name();
+        return new Uplink.Parts(
+                layout,
+                site.layout(),
+                cube,
+                log,
+                demands,
+                () -> OptionalLong.of(1),
+                () -> HISTORY,
+                NodeSetup.open(topology, Identity.Role.SITE, node, data.resolve(node), null)
+                        .dialer(loop),
+                Collections.emptySortedMap(),
+                FrameCodec.STANDARD,
+                new LinkCongestionController(),
+                new SecureRandom(),
+                UPLINK_MEMORY_BYTES,
+                OutboxBudget.UNLIMITED,
+                SystemClock::elapsed);
+    }
+
+    private void start(LinkLoop loop, Uplink.Parts parts, Function<FrameTimer, ReportSource> reports) {
+        var timer = new FrameTimer();
+        timers.put(parts.site().name(), timer);
+        loops.add(loop);
+        loop.start(timer.watching(new Uplink(parts, reports.apply(timer))));
+    }
+
     /** Sixty threads in code that is still being profiled fight over its counters, and stall for many seconds. */
     private void warmUp(List<Plan> plans) {
         SiteLocation place = topology.layout().sites().getFirst().place();
         var cube = new PlaybackCube(
-                new BatchSchedule(traffic.reel(), place, new BatchSchedule.Order("warm-up", 1)),
+                new BatchSchedule(traffic.playlist(place.site()).reel(), place, new BatchSchedule.Order("warm-up", 1)),
                 loader,
                 System::currentTimeMillis);
         cube.play(new Span(0, WARM_UP_MILLIS));
@@ -134,63 +179,6 @@ public final class LightSites implements AutoCloseable {
                 encoder.add(new Report(view.id(), view.shape(), start, List.of(), false, List.of(block), List.of()));
             }
             encoder.finish();
-        }
-    }
-
-    private static final class Keeper implements CatalogAndVoteLog {
-        private final PlaybackCube cube;
-        private final SiteDemands compiler;
-        private final VoterState votes = new VoterState();
-        private List<ViewDemand> demands = List.of();
-        private Catalog catalog = Catalog.EMPTY;
-
-        Keeper(PlaybackCube cube, SiteDemands compiler) {
-            this.cube = cube;
-            this.compiler = compiler;
-        }
-
-        @Override
-        public Catalog catalog() {
-            return catalog;
-        }
-
-        @Override
-        public void remember(List<SignedEntry> entries) {
-            show(catalog.with(entries));
-        }
-
-        @Override
-        public CompletableFuture<VoteReply> vote(VoteRequest request) {
-            return CompletableFuture.completedFuture(
-                    request instanceof VoteRequest.ReadLog read
-                            ? new VoteReply.LogRead(
-                                    read.id(),
-                                    0,
-                                    new SealDigestHistory(read.times().stream()
-                                            .map(Keeper::markAt)
-                                            .toList()))
-                            : votes.apply(request, catalog.fleet()));
-        }
-
-        @Override
-        public SealDigest newestMark() {
-            return markAt(cube.sealedBefore());
-        }
-
-        @Override
-        public void forget(List<Long> digests) {
-            show(catalog.without(digests));
-        }
-
-        /** A light site has only one history. */
-        private static SealDigest markAt(long time) {
-            return new SealDigest(time, 1);
-        }
-
-        private void show(Catalog next) {
-            catalog = next;
-            demands = compiler.of(catalog);
-            cube.keep(demands.stream().map(ViewDemand::view).collect(Collectors.toSet()));
         }
     }
 }

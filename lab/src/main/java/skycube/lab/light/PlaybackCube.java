@@ -48,7 +48,9 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
     private final Map<View, Kept> kept = new HashMap<>();
     private volatile Span traffic = new Span(0, 0);
     private Span hold = new Span(0, 0);
-    private long position;
+    /** Twins read it from their own threads. */
+    private volatile long position;
+
     private boolean isCutting;
 
     private record Kept(long id, TotalledBatches.Track track) {}
@@ -116,7 +118,7 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
     @Override
     public Cut cut() {
         long before = position;
-        position = Math.max(position, currentPosition());
+        position = Math.max(before, currentPosition());
         List<TotalledBatches.Track> tracks =
                 kept.values().stream().map(Kept::track).distinct().toList();
         var byTrack = new HashMap<TotalledBatches.Track, SortedMap<Long, PartialTotals>>();
@@ -251,7 +253,7 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
 
     private Optional<Batch> flood(long second, double part) {
         int records = playlist.floodRecords(second, part);
-        return records > 0 ? Optional.of(reel.flood(place.site(), second).batch(records, 0, 1_000)) : Optional.empty();
+        return records > 0 ? Optional.of(playlist.flood(second).batch(records, 0, 1_000)) : Optional.empty();
     }
 
     /** Those of the span that have records as of a position. */

@@ -18,19 +18,12 @@ import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.SliceAccumulator;
 import skycube.lab.traffic.Profile;
-import skycube.lab.traffic.RequestSource;
-import skycube.lab.traffic.Traffic;
 
 /** Some batches of traffic, totalled once for each view, for any number of sites and threads to read. */
 public final class TotalledBatches {
-    /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the batches by heart. */
-    static final int BATCHES = 64;
-
     private static final int SHARED_SECONDS = 10;
 
-    private final Profile profile;
-    private final String name;
-    private final int batchRecords;
+    private final ReelRecords records;
     private final Map<View, Track> tracks = new ConcurrentHashMap<>();
     private final Map<Cut, Map<Track, PartialTotals>> cuts = new ConcurrentHashMap<>();
 
@@ -62,15 +55,16 @@ public final class TotalledBatches {
         }
     }
 
-    /** Reels of different names weigh the domains differently, as sites do. */
     public TotalledBatches(Profile profile, String name, int batchRecords) {
-        this.name = name;
-        this.profile = profile;
-        this.batchRecords = batchRecords;
+        this(ReelRecords.usual(profile, name, batchRecords));
     }
 
-    int batchRecords() {
-        return batchRecords;
+    public TotalledBatches(ReelRecords records) {
+        this.records = records;
+    }
+
+    ReelRecords records() {
+        return records;
     }
 
     /** The view must be bound to a place. One that was not prepared takes seconds. */
@@ -90,10 +84,13 @@ public final class TotalledBatches {
                 .distinct()
                 .filter(view -> !tracks.containsKey(view))
                 .map(view -> new Track(
-                        view, new PartialTotals[BATCHES], new byte[BATCHES][], floodShares.applyAsDouble(view)))
+                        view,
+                        new PartialTotals[records.batches()],
+                        new byte[records.batches()][],
+                        floodShares.applyAsDouble(view)))
                 .toList();
-        IntStream.range(0, fresh.isEmpty() ? 0 : BATCHES).parallel().forEach(number -> {
-            Batch batch = source(number).batch(batchRecords, 0, 1_000);
+        IntStream.range(0, fresh.isEmpty() ? 0 : records.batches()).parallel().forEach(number -> {
+            Batch batch = records.batch().apply(number).batch(records.batchRecords(), 0, 1_000);
             List<Optional<SliceAccumulator>> tallies = tally(aggregator(fresh), batch);
             for (int index = 0; index < fresh.size(); index++) {
                 Track track = fresh.get(index);
@@ -115,18 +112,6 @@ public final class TotalledBatches {
             cuts.keySet().removeIf(old -> Math.abs(cut.end() - old.end()) > SHARED_SECONDS);
         }
         return cuts.computeIfAbsent(cut, _ -> new ConcurrentHashMap<>()).computeIfAbsent(track, _ -> totals.get());
-    }
-
-    /** The records of the batch with that number. */
-    RequestSource source(int batch) {
-        return new Traffic(profile, name, batch);
-    }
-
-    /** One second of a flood. Its keys must be new at each site and time, so it cannot come from the reel. */
-    RequestSource flood(String site, long second) {
-        var traffic = new Traffic(profile.withDomains(1), site, (int) second);
-        traffic.flood(1);
-        return traffic;
     }
 
     static Aggregator aggregator(List<Track> tracks) {

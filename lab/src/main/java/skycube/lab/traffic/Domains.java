@@ -17,11 +17,17 @@ public final class Domains {
 
     /** Such as {@code img.kotumira.net}. No two are equal, and about four of very different rank share a parent. */
     public String name(int domain) {
+        if (!profile.names().isEmpty()) {
+            return profile.names().get(domain);
+        }
         int host = domain / customers();
         return HOSTS[(host + (int) (trait(domain % customers(), 0) >>> 61)) % HOSTS.length] + "." + parent(domain);
     }
 
     public String parent(int domain) {
+        if (!profile.names().isEmpty()) {
+            return name(domain).substring(name(domain).indexOf('.') + 1);
+        }
         int customer = domain % customers();
         long roll = trait(customer, 1);
         var name = new StringBuilder();
@@ -48,7 +54,12 @@ public final class Domains {
         long roll = trait(domain, 4);
         long spell = (timeMillis + (roll & 0xffff)) / 120_000;
         boolean hasIncident = HashedRandom.unit(HashedRandom.roll(roll, spell)) < 0.005;
-        return hasIncident ? 0.25 : 0.012 * HashedRandom.unit(roll) * HashedRandom.unit(roll);
+        return hasIncident ? 0.25 : usualErrorRate(domain);
+    }
+
+    double usualErrorRate(int domain) {
+        long roll = trait(domain, 4);
+        return 0.012 * HashedRandom.unit(roll) * HashedRandom.unit(roll);
     }
 
     /** How popular the domain is at one site and time, in no particular unit. */

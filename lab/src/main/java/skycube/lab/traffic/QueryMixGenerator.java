@@ -122,16 +122,20 @@ public final class QueryMixGenerator {
         };
     }
 
-    /** Large customers are watched far more than small ones. */
     private int customer() {
+        return customer(profile, random);
+    }
+
+    /** Large customers are watched far more than small ones. */
+    static int customer(Profile profile, SplittableRandom random) {
         return (int) StrictMath.pow(profile.domains(), random.nextDouble()) - 1;
     }
 
-    private static String grouped(String keys, String values, String where) {
+    static String grouped(String keys, String values, String where) {
         return "SELECT %s, %s FROM requests WHERE %s GROUP BY %s".formatted(keys, values, where, keys);
     }
 
-    private static String percentile(int percent) {
+    static String percentile(int percent) {
         return "percentile_disc(0.%d) WITHIN GROUP (ORDER BY latency_us) AS p%d".formatted(percent, percent);
     }
 }

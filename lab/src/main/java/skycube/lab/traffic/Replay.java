@@ -35,6 +35,11 @@ public final class Replay implements RequestSource {
         return new Replay(requests, (int) (stream * 0.618 % 1 * requests.size()));
     }
 
+    /** The same requests from that one on, which counts from 0 and goes round the file. */
+    public Replay from(long request) {
+        return new Replay(requests, (int) (request % requests.size()));
+    }
+
     @Override
     public Request next(long timeMillis) {
         Request request = requests.get(next);

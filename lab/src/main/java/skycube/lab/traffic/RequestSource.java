@@ -11,10 +11,18 @@ public interface RequestSource {
     /** Times should mostly rise from call to call. */
     Request next(long timeMillis);
 
-    /** That many records of {@link Schema#CDN}, with times spread evenly from {@code fromMillis} to before the end. */
+    /** It begins with the fields of {@link Schema#CDN}. */
+    default Schema schema() {
+        return Schema.CDN;
+    }
+
+    /** Adds what the schema has beyond those fields, for the last request. */
+    default void addFurtherFields(BatchBuilder record) {}
+
+    /** That many records, with times spread evenly from {@code fromMillis} to before the end. */
     default Batch batch(int count, long fromMillis, long toMillis) {
-        var batch = new BatchBuilder(Schema.CDN);
-        List<Column.Field> fields = Schema.CDN.fields();
+        var batch = new BatchBuilder(schema());
+        List<Column.Field> fields = schema().fields();
         for (int index = 0; index < count; index++) {
             long time = fromMillis + (toMillis - fromMillis) * index / count;
             Request request = next(time);
@@ -22,8 +30,9 @@ public interface RequestSource {
                     .text(fields.get(1), request.path(), 0, request.path().length)
                     .integer(fields.get(2), request.status())
                     .integer(fields.get(3), request.bytes())
-                    .integer(fields.get(4), request.latencyMicros())
-                    .end(time);
+                    .integer(fields.get(4), request.latencyMicros());
+            addFurtherFields(batch);
+            batch.end(time);
         }
         return batch.build();
     }

@@ -2,6 +2,7 @@ package skycube.lab.traffic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,6 +19,9 @@ public final class Traffic implements RequestSource {
     public static final List<String> SECTIONS =
             List.of("/img", "/static", "/api", "/video", "/assets", "/js", "/download", "/live");
 
+    /** About this share of requests has the status 404. */
+    static final double NOT_FOUND_SHARE = 0.03;
+
     private static final String[] SUFFIXES = {".jpg", ".css", "", ".ts", ".woff2", ".js", ".zip", ".m3u8"};
     private static final int[] SERVER_ERRORS = {500, 502, 502, 503, 503, 503, 504, 504};
     private static final long DRIFT_STEP_MILLIS = 5_000;
@@ -31,7 +35,10 @@ public final class Traffic implements RequestSource {
     private final double logPaths;
     private @Nullable AliasTable popularity;
     private long popularityUntilMillis;
+    private double[] weights = {};
+    private double allWeight;
     private int previous;
+    private boolean floodsUsualDomains;
     private volatile double floodShare;
 
     private record Traits(byte[] name, double bytes, double latencyMicros) {}
@@ -52,6 +59,21 @@ public final class Traffic implements RequestSource {
         logPaths = StrictMath.log(profile.pathsPerDomain() + 1);
     }
 
+    /** One second in which each request has a new domain and a new path. */
+    public static Traffic floodOfDomains(Profile profile, String site, long second) {
+        var traffic = new Traffic(profile.withDomains(1), site, (int) second);
+        traffic.flood(1);
+        return traffic;
+    }
+
+    /** One second in which each request has a new path, at one of the usual domains. */
+    public static Traffic floodOfPaths(Profile profile, String site, long second) {
+        var traffic = new Traffic(profile, site, (int) second);
+        traffic.floodsUsualDomains = true;
+        traffic.flood(1);
+        return traffic;
+    }
+
     /** From now on, that share of requests names a domain and a path never seen before. Any thread may call it. */
     public void flood(double share) {
         floodShare = share;
@@ -60,7 +82,7 @@ public final class Traffic implements RequestSource {
     @Override
     public Request next(long timeMillis) {
         if (random.nextDouble() < floodShare) {
-            return floodRequest();
+            return floodRequest(timeMillis);
         }
         AliasTable table = popularityAt(timeMillis);
         if (random.nextDouble() >= profile.clumping()) {
@@ -73,12 +95,23 @@ public final class Traffic implements RequestSource {
                 domain.name(), path(previous, object), status, bytes(domain, object, status), latency(domain, status));
     }
 
+    /** The rank of the last request's domain. After a flood's new domain, it is that of the last usual one. */
+    int lastDomain() {
+        return previous;
+    }
+
+    double shareOfLastDomain() {
+        return weights.length == 0 ? 1 : weights[previous] / allWeight;
+    }
+
     private AliasTable popularityAt(long timeMillis) {
         if (popularity == null || timeMillis >= popularityUntilMillis) {
             long start = timeMillis - timeMillis % DRIFT_STEP_MILLIS;
-            popularity = new AliasTable(IntStream.range(0, traits.length)
+            weights = IntStream.range(0, traits.length)
                     .mapToDouble(domain -> domains.weight(domain, site, start))
-                    .toArray());
+                    .toArray();
+            allWeight = Arrays.stream(weights).sum();
+            popularity = new AliasTable(weights.clone());
             popularityUntilMillis = profile.drift() == 0 ? Long.MAX_VALUE : start + DRIFT_STEP_MILLIS;
         }
         return popularity;
@@ -120,9 +153,14 @@ public final class Traffic implements RequestSource {
         return (long) (domain.latencyMicros() * origin * StrictMath.exp(0.6 * HashedRandom.normal(random.nextLong())));
     }
 
-    private Request floodRequest() {
+    private Request floodRequest(long timeMillis) {
+        if (floodsUsualDomains) {
+            previous = popularityAt(timeMillis).draw(random.nextLong());
+        }
         return new Request(
-                (Long.toString(random.nextLong() >>> 4, 32) + "." + VICTIM).getBytes(UTF_8),
+                floodsUsualDomains
+                        ? traitsOf(previous).name()
+                        : (Long.toString(random.nextLong() >>> 4, 32) + "." + VICTIM).getBytes(UTF_8),
                 ("/search/" + Long.toString(random.nextLong() >>> 14, 32)).getBytes(UTF_8),
                 random.nextInt(5) == 0 ? 503 : 404,
                 300 + random.nextInt(300),

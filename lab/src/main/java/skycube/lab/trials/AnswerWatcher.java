@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
@@ -45,6 +46,7 @@ final class AnswerWatcher {
     private final Set<Reading> owed = new LinkedHashSet<>();
     private final Map<Asked, ReferenceAnswerCalculator> finals = new HashMap<>();
     private final Map<Long, Long> recountedAt = new HashMap<>();
+    private final Set<String> read;
     private long caughtUpAt;
     private long degradedAnswers;
     private long stalestMillis;
@@ -53,6 +55,7 @@ final class AnswerWatcher {
         this.setup = setup;
         this.timeline = timeline;
         this.findings = findings;
+        read = setup.queries().stream().limit(setup.read()).map(Query::name).collect(Collectors.toSet());
         for (Query query : setup.queries()) {
             var series = new WindowSeries(1_000L * query.windowSeconds(), 1_000L * query.slideSeconds(), 0)
                     .startingFrom(Setup.START);
@@ -103,7 +106,9 @@ final class AnswerWatcher {
 
     private void accept(Reading reading, Plan plan, Answer answer) {
         long now = timeline.now();
-        answer.sites().forEach(coverage -> cover(reading, coverage));
+        if (read.contains(reading.query())) {
+            answer.sites().forEach(coverage -> cover(reading, coverage));
+        }
         degradedAnswers += answer.exact() ? 0 : 1;
         boolean promisesUse = setup.measured().contains(now) && answer.window().contains(now - PROMISED_MILLIS);
         if (promisesUse && answer.window().contains(now)) {

@@ -17,7 +17,7 @@ import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.Report;
 
-/** Says where the bytes on one site's link go during a span: by kind of message, and within frames and orders by view. */
+/** Says where the bytes on one site's link go during a span: by kind of message, and within frames and orders by view. It splits the hubs' link too. */
 final class LinkBytesBreakdown implements Network.Tap {
     private static final class MessageCost {
         long messages;
@@ -35,19 +35,27 @@ final class LinkBytesBreakdown implements Network.Tap {
     }
 
     private final String site;
+    private final List<String> hubs;
     private final Span span;
     private final LongSupplier clockMillis;
     private final Map<String, MessageCost> byMessage = new TreeMap<>();
     private final Map<Long, ViewCost> byView = new HashMap<>();
 
-    LinkBytesBreakdown(String site, Span span, LongSupplier clockMillis) {
+    LinkBytesBreakdown(String site, List<String> hubs, Span span, LongSupplier clockMillis) {
         this.site = site;
+        this.hubs = hubs;
         this.span = span;
         this.clockMillis = clockMillis;
     }
 
     @Override
     public void onSend(String from, String to, byte[] bytes, long now) {
+        if (span.contains(now) && hubs.contains(from) && hubs.contains(to)) {
+            count(
+                    "between the hubs, for all sites, "
+                            + MessageCodec.decode(bytes).getClass().getSimpleName(),
+                    bytes.length + Network.OVERHEAD_BYTES);
+        }
         if (span.contains(now) && (from.equals(site) || to.equals(site))) {
             Message message = MessageCodec.decode(bytes);
             count((from.equals(site) ? "up, " : "down, ") + message.getClass().getSimpleName(), bytes.length);

@@ -24,6 +24,7 @@ import skycube.wire.ClusterLayout;
  * All that decides a trial's outcome.
  *
  * @param reels sites take them in turn
+ * @param read only the first so many queries are followed before the traffic ends
  * @param linkBytesPerSecond of each link, before any squeeze
  * @param seconds of traffic, a multiple of 60
  */
@@ -33,6 +34,7 @@ record Setup(
         ClusterLayout layout,
         List<TotalledBatches> reels,
         List<Query> queries,
+        int read,
         List<Fault> faults,
         long linkBytesPerSecond,
         int seconds,
@@ -40,10 +42,10 @@ record Setup(
     /** When the traffic starts: where windows of five minutes do. */
     static final long START = VirtualTimeScheduler.EPOCH + 300_000;
 
-    static ClusterLayout layout(int sites) {
+    static ClusterLayout layout(int sites, Schema schema) {
         List<String> hubs = List.of("east", "west");
         return new ClusterLayout(
-                Schema.CDN,
+                schema,
                 hubs,
                 IntStream.range(0, sites)
                         .mapToObj(site -> new ClusterLayout.Site(

@@ -45,14 +45,20 @@ final class Trial implements TestHooks {
     private final World world;
     private final VirtualTimeScheduler timeline;
     private final AnswerWatcher watch;
+    private final PlayedLogHistories histories = new PlayedLogHistories(this::now);
+
+    /** By the hub's name, the life of it at which the streams are open. */
     private final Map<String, Hub> followed = new HashMap<>();
+
+    private final Map<String, Hub> followedLate = new HashMap<>();
 
     Trial(Setup setup, Findings findings) {
         this(setup, findings, UnaryOperator.identity(), false);
     }
 
     Trial(Setup setup, Findings findings, UnaryOperator<FrameCodec> firstSitesCodec, boolean keepsAccount) {
-        account = new LinkBytesBreakdown(setup.layout().sites().getFirst().name(), setup.measured(), this::now);
+        account = new LinkBytesBreakdown(
+                setup.layout().sites().getFirst().name(), setup.layout().hubs(), setup.measured(), this::now);
         this.firstSitesCodec = keepsAccount ? codec -> account.metering(firstSitesCodec.apply(codec)) : firstSitesCodec;
         this.setup = setup;
         this.findings = findings;
@@ -111,7 +117,7 @@ final class Trial implements TestHooks {
                 new Keeper(parts.catalog(), cube, demands),
                 demands,
                 parts.leadingTerm(),
-                parts.history(),
+                () -> histories.of(parts.history().get()),
                 parts.dialer(),
                 parts.tunnels(),
                 parts.site().equals(setup.layout().sites().getFirst())
@@ -144,10 +150,19 @@ final class Trial implements TestHooks {
         }
     }
 
-    /** Opens the streams at a hub that has started anew. */
+    /** The queries that nobody reads are followed once the traffic has ended, so that their finals are checked too. */
     private void follow(SimulatedHub at) {
-        at.serving().filter(hub -> followed.put(at.name(), hub) != hub).ifPresent(hub -> {
-            for (Query query : setup.queries()) {
+        int read = Math.min(setup.read(), setup.queries().size());
+        follow(at, setup.queries().subList(0, read), followed);
+        if (now() >= setup.traffic().end()) {
+            follow(at, setup.queries().subList(read, setup.queries().size()), followedLate);
+        }
+    }
+
+    /** Opens the streams at a hub that has started anew. */
+    private void follow(SimulatedHub at, List<Query> queries, Map<String, Hub> opened) {
+        at.serving().filter(hub -> opened.put(at.name(), hub) != hub).ifPresent(hub -> {
+            for (Query query : queries) {
                 if (!hub.follow(
                         query.name(),
                         OptionalLong.of(Setup.START),

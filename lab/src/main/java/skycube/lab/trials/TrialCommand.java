@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
@@ -70,22 +71,14 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
     private int sites = 2;
 
-    @Option(
-            names = "--reels",
-            description = "How many sites weigh the domains in their own way. Default: ${DEFAULT-VALUE}.")
-    private int reelCount = 1;
+    @Option(names = "--read", paramLabel = "N", description = "Follow only the first N queries until the traffic ends.")
+    private int read = Integer.MAX_VALUE;
 
-    @Option(names = "--rate", description = "Records a second at each site. Default: ${DEFAULT-VALUE}.")
-    private int rate = 200_000;
+    @Mixin
+    private TrialTrafficOptions traffic = new TrialTrafficOptions();
 
     @Option(names = "--mbit", description = "Of every link. Default: ${DEFAULT-VALUE}.")
     private double megabits = 20;
-
-    @Option(names = "--skew", description = "Default: ${DEFAULT-VALUE}.")
-    private double skew = Profile.DEFAULT.skew();
-
-    @Option(names = "--domains", description = "Default: ${DEFAULT-VALUE}.")
-    private int domains = Profile.DEFAULT.domains();
 
     @Option(names = "--minutes", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
     private int minutes = 3;
@@ -118,7 +111,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     private @Nullable Path recording;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         var findings = new Findings();
         List<Setup> setups = setups();
         System.out.println(TrialMetricsCollector.HEADER);
@@ -147,12 +140,10 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                 + (showsAccount ? trial.describeAccount() : "");
     }
 
-    private List<Setup> setups() {
-        Profile profile = Profile.DEFAULT.withSeed(seed).withSkew(skew).withDomains(domains);
-        ClusterLayout layout = Setup.layout(sites);
-        List<TotalledBatches> reels = IntStream.range(0, reelCount)
-                .mapToObj(reel -> new TotalledBatches(profile, "reel-" + reel, rate))
-                .toList();
+    private List<Setup> setups() throws IOException {
+        Profile profile = traffic.profile(seed);
+        ClusterLayout layout = Setup.layout(sites, traffic.schema());
+        List<TotalledBatches> reels = traffic.reels(profile, 60 * minutes);
         var setups = new ArrayList<Setup>();
         for (String set : querySets) {
             for (int refresh : refreshes) {
@@ -166,6 +157,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                         layout,
                         reels,
                         queries,
+                        read,
                         faults(faults),
                         Math.round(125_000 * megabits),
                         60 * minutes,

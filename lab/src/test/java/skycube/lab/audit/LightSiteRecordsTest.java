@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.lab.traffic.HarshQueryMix;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Query;
 import skycube.lab.traffic.QueryMixGenerator;
@@ -36,7 +38,10 @@ class LightSiteRecordsTest {
         int rows = 0;
         try (var played = new LightSiteRecords(Schema.CDN, batches, _ -> 1, folder);
                 RawRecords written = writtenOut(batches.subList(0, 4))) {
-            for (Query query : QueryMixGenerator.mix(100, PROFILE, PLACES)) {
+            for (Query query : Stream.concat(
+                            QueryMixGenerator.mix(100, PROFILE, PLACES).stream(),
+                            HarshQueryMix.mix(100, PROFILE, PLACES, 300).stream())
+                    .toList()) {
                 List<JsonNode> expected = rows(written, query, covered);
                 assertThat(ValueComparison.difference(expected, rows(played.seenBy(query.sql()), query, covered)))
                         .as(query.sql())

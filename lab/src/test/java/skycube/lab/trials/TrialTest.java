@@ -2,6 +2,9 @@ package skycube.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -9,8 +12,10 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 import skycube.cube.KeyedTotals;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -103,9 +108,10 @@ class TrialTest {
         var setup = new Setup(
                 "first names",
                 DesignVariant.BUILT,
-                Setup.layout(2),
+                Setup.layout(2, Schema.CDN),
                 List.of(new TotalledBatches(Profile.DEFAULT.withDomains(40_000), "reel", 20_000)),
                 List.of(new Query("listing", "SELECT domain, count(*) FROM requests GROUP BY domain", 60)),
+                1,
                 List.of(),
                 28_000,
                 60,
@@ -116,6 +122,30 @@ class TrialTest {
         assertThat(trial.run().stalestMillis()).isLessThan(15_000);
         assertThat(findings.examples()).isEmpty();
         assertThat(trial.degradedAnswers()).isZero();
+    }
+
+    @Test
+    void answersBecomeFinalAfterASitesLeaderIsKilled() {
+        TrialMetricsCollector score =
+                run(setup(DesignVariant.BUILT, List.of(QueryMixGenerator.TOP), USUAL_LINK, 1, "s0:kill@20+20"));
+
+        assertThat(score.stalestMillis()).isLessThan(15_000);
+    }
+
+    @Test
+    void anUnreadQueryByClientIsRecountedOnFreshRecordsUnderAFloodOfPaths(@TempDir Path folder) throws IOException {
+        Path names = Files.write(folder.resolve("names"), List.of("www.example.com", "img.example.org"));
+        Path queries = Files.writeString(
+                folder.resolve("queries"),
+                "visits 60 bounded SELECT domain, client, count(*) AS n FROM requests GROUP BY domain, client");
+        String options = "--fresh --clients --flood-of paths --read 0 --rate 200 --minutes 1 --case s0:flood@10+20";
+
+        assertThat(new CommandLine(new TrialCommand())
+                        .execute(Stream.concat(
+                                        Stream.of(options.split(" ")),
+                                        Stream.of("--names", names.toString(), "--queries", queries.toString()))
+                                .toArray(String[]::new)))
+                .isZero();
     }
 
     @Test
@@ -223,9 +253,10 @@ class TrialTest {
         return new Setup(
                 design.word(),
                 design,
-                Setup.layout(2),
+                Setup.layout(2, Schema.CDN),
                 REELS,
                 queries,
+                queries.size(),
                 Stream.of(faults).map(Fault::parse).toList(),
                 link,
                 60 * minutes,
