@@ -45,7 +45,7 @@ public record RegisteredQuery(String name, String sql, long windowMillis, long s
             List<NodeHttpClient> hubs, List<Query> queries, Function<Query, Object> bodies)
             throws IOException, InterruptedException {
         var registered = new ConcurrentHashMap<String, RegisteredQuery>();
-        var slots = new Semaphore(128); // As many as `skycube query apply` has under way.
+        var slots = new Semaphore(512); // As many as `skycube query apply` has under way.
         try (var tasks = new Tasks()) {
             for (int index = 0; index < queries.size(); index++) {
                 Query query = queries.get(index);
