@@ -33,7 +33,7 @@ final class LabLoadMeter {
 
     private static long pausedMillis() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .filter(collector -> !collector.getName().contains("Cycles"))
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
     }

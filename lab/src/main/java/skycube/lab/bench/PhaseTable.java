@@ -22,6 +22,7 @@ final class PhaseTable {
     private final AnswerTimes answers;
     private final List<TwinPlan.Site> sites;
     private final Histogram reported = AnswerTimes.histogram();
+    private final Histogram behindOriginal = AnswerTimes.histogram();
     private final Histogram committed = AnswerTimes.histogram();
     private final Histogram waitedAtHub = AnswerTimes.histogram();
     private final Histogram sealReported = AnswerTimes.histogram();
@@ -42,6 +43,7 @@ final class PhaseTable {
                     long committedMillis = frame.acknowledgedMillis() - site.roundTripMillis() / 2;
                     reported.recordValue(Math.max(0, frame.sentMillis() - receipt.savedMillis()));
                     committed.recordValue(Math.max(0, committedMillis - receipt.savedMillis()));
+                    behindOriginal.recordValue(frame.behindMillis());
                     waitedAtHub.recordValue(frame.waitedMillis());
                 });
             }
@@ -57,6 +59,7 @@ final class PhaseTable {
     void print(PrintStream out) {
         out.println("From a receipt, s until half / 90% / the last");
         phase(out, "in a frame", reported);
+        phase(out, "  of that, behind the original", behindOriginal);
         phase(out, "on a hub's disk", committed);
         phase(out, "  of that, at the hub", waitedAtHub);
         phase(out, "shown", answers.followed.all());

@@ -17,14 +17,14 @@ import skycube.wire.MessageCodec;
 final class FrameTimer {
     private static final byte ACK_TAG = MessageCodec.encode(new Ack(FrameChainId.NONE, 0, false))[0];
 
-    private record Sent(long number, Progress progress, long millis) {}
+    private record Sent(long number, Progress progress, long millis, long behindMillis) {}
 
     private final Deque<Sent> unacknowledged = new ArrayDeque<>();
     private final List<FrameTimes> times = new ArrayList<>();
     private long framesInChain;
     private long newestPosition;
 
-    synchronized void onSent(long number, Progress progress) {
+    synchronized void onSent(long number, Progress progress, long behindMillis) {
         if (number == 0) {
             unacknowledged.clear();
             newestPosition = times.isEmpty() ? 0 : times.getLast().position();
@@ -32,7 +32,7 @@ final class FrameTimer {
         framesInChain = number + 1;
         if (progress.position() > newestPosition) {
             newestPosition = progress.position();
-            unacknowledged.add(new Sent(number, progress, System.currentTimeMillis()));
+            unacknowledged.add(new Sent(number, progress, System.currentTimeMillis(), behindMillis));
         }
     }
 
@@ -78,6 +78,7 @@ final class FrameTimer {
                     sent.progress().position(),
                     sent.progress().sealedBefore(),
                     sent.millis(),
+                    sent.behindMillis(),
                     now.wall(),
                     ack.waitedMillis()));
         }

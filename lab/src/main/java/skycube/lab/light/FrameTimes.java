@@ -15,10 +15,16 @@ import skycube.lab.client.NodeHttpClient;
  * {@link CompressedLineFile} of JSON.
  *
  * @param position the cut covers the site's log through this
+ * @param behindMillis how much later than its original a twin sent it
  * @param waitedMillis how long the hub says that it had the frame before it acknowledged it
  */
 public record FrameTimes(
-        long position, long sealedBefore, long sentMillis, long acknowledgedMillis, long waitedMillis) {
+        long position,
+        long sealedBefore,
+        long sentMillis,
+        long behindMillis,
+        long acknowledgedMillis,
+        long waitedMillis) {
     private static final String SUFFIX = ".frames.zst";
 
     /** Those of every file anywhere under the folder, by site, in the order of their positions. */

@@ -36,6 +36,7 @@ import skycube.sql.Plan;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkCongestionController;
+import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
@@ -79,17 +80,19 @@ public final class LightSites implements AutoCloseable {
                 cube,
                 new LightSiteLog(cube::sealedBefore, catalogEntries, demands::onCatalog),
                 demands::demands,
+                new LinkCongestionController(),
                 loop,
                 data);
         var twins = new TwinGroup(new CubeReports(original));
         // A twin that joined after the original's first frame would need a new chain at once.
         for (SiteLocation twin : group.subList(1, group.size())) {
             var own = new LinkLoop();
+            var link = new TwinLinkControl();
             var log = new LightSiteLog(cube::sealedBefore, catalogEntries, _ -> {});
             start(
                     own,
-                    parts(twin, newCube(twin), log, List::of, own, data),
-                    timer -> twins.addTwin(twin.site(), timer));
+                    parts(twin, newCube(twin), log, List::of, link, own, data),
+                    timer -> twins.addTwin(twin.site(), link, timer));
         }
         start(loop, original, twins::original);
     }
@@ -127,6 +130,7 @@ public final class LightSites implements AutoCloseable {
             PlaybackCube cube,
             LightSiteLog log,
             Supplier<List<ViewDemand>> demands,
+            LinkControl link,
             LinkLoop loop,
             Path data) {
         Topology.Site site = topology.site(place.site());
@@ -143,7 +147,7 @@ public final class LightSites implements AutoCloseable {
                         .dialer(loop),
                 Collections.emptySortedMap(),
                 FrameCodec.STANDARD,
-                new LinkCongestionController(),
+                link,
                 new SecureRandom(),
                 UPLINK_MEMORY_BYTES,
                 OutboxBudget.UNLIMITED,

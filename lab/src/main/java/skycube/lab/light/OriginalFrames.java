@@ -39,7 +39,7 @@ final class OriginalFrames implements FrameSource {
     public Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
         Optional<Built> built = frames.build(number, bytesPerSecond, boldestBytes, now);
         built.ifPresent(frame -> {
-            timer.onSent(number, frame.progress());
+            timer.onSent(number, frame.progress(), 0);
             feeds.forEach(feed -> feed.add(frame, now, SystemClock.elapsed()));
         });
         return built;

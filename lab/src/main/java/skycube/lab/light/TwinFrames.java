@@ -55,6 +55,7 @@ final class TwinFrames implements FrameSource {
     private final Feed feed;
     private final TwinRequests requests;
     private final long lagMillis;
+    private final TwinLinkControl link;
     private final FrameTimer timer;
 
     /** Null while it waits for the original's next chain. */
@@ -63,10 +64,11 @@ final class TwinFrames implements FrameSource {
     private long sealedBefore;
     private long framesBacklogBytes;
 
-    TwinFrames(Feed feed, TwinRequests requests, long lagMillis, FrameTimer timer) {
+    TwinFrames(Feed feed, TwinRequests requests, long lagMillis, TwinLinkControl link, FrameTimer timer) {
         this.feed = feed;
         this.requests = requests;
         this.lagMillis = lagMillis;
+        this.link = link;
         this.timer = timer;
         startOver();
     }
@@ -93,18 +95,20 @@ final class TwinFrames implements FrameSource {
         while (chain != null && chain.notices().poll() instanceof Message notice) {
             toHubs.accept(notice);
         }
+        link.setFrameDue(dueFrame(now) != null);
     }
 
     @Override
     public Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
-        if (chain == null || !(chain.frames().peek() instanceof Copy next) || now.since(next.readyAt()) < lagMillis) {
+        link.setFrameDue(false);
+        if (chain == null || !(dueFrame(now) instanceof Copy next)) {
             return Optional.empty();
         }
         chain.frames().remove();
         Progress then = next.built().progress();
         sealedBefore = then.sealedBefore();
         framesBacklogBytes = 1_000 * then.backlogKilobytes();
-        timer.onSent(number, then);
+        timer.onSent(number, then, now.since(next.readyAt()));
         return Optional.of(new Built(
                 next.built().frame(),
                 new Progress(
@@ -155,4 +159,10 @@ final class TwinFrames implements FrameSource {
 
     @Override
     public void close() {}
+
+    private @Nullable Copy dueFrame(Now now) {
+        return chain != null && chain.frames().peek() instanceof Copy next && now.since(next.readyAt()) >= lagMillis
+                ? next
+                : null;
+    }
 }

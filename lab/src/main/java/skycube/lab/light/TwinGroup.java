@@ -54,14 +54,14 @@ final class TwinGroup {
     }
 
     /** The original must demand the twin's views too. */
-    ReportSource addTwin(String site, FrameTimer timer) {
+    ReportSource addTwin(String site, TwinLinkControl link, FrameTimer timer) {
         var feed = new TwinFrames.Feed();
         feeds.add(feed);
         long lagMillis = Math.floorMod(HashedRandom.roll(0, site.hashCode()), LONGEST_LAG_MILLIS);
         return new ReportSource() {
             @Override
             public FrameSource beginFrames(Now now) {
-                return new TwinFrames(feed, requests, lagMillis, timer);
+                return new TwinFrames(feed, requests, lagMillis, link, timer);
             }
 
             @Override

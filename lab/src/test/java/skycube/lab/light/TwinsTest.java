@@ -25,8 +25,10 @@ import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Query;
 import skycube.lab.traffic.QueryMixGenerator;
+import skycube.testing.UsesProcesses;
 
 /** Runs twins against real hubs, and checks every final against the records. */
+@UsesProcesses
 class TwinsTest {
     private static final int SITES = 10;
     private static final List<Query> QUERIES = Stream.concat(
