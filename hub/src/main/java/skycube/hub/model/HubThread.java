@@ -4,41 +4,40 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a hub's state is changed only by the thread that takes its turns. While that thread helps the workers it
- * counts as one of them, so the simulator finds a violation although it has only one thread.
+ * Checks that only the hub's own thread changes its state. A worker's task never may, even if that thread happens to run it.
+ * So the simulator finds a violation too, although it runs such tasks in place.
  */
 public final class HubThread {
+    private static final ThreadLocal<Boolean> IS_WORKER = ThreadLocal.withInitial(() -> false);
+
     private volatile @Nullable Thread owner;
 
-    /** Only the owner reads and writes it. */
-    private boolean isWorker;
+    /** Only the caller's thread passes from now on. Before that, threads may take turns at the hub, as a simulation's do. */
+    public void pin() {
+        check();
+        owner = Thread.currentThread();
+    }
 
-    /** Like {@link #check}, but the first caller becomes the hub's thread. Until then any thread may set the hub up. */
     public void claim() {
-        if (owner == null) {
-            owner = Thread.currentThread();
-        }
         check();
     }
 
-    /** @throws IllegalStateException if another thread calls it, or a worker's task */
+    /** @throws IllegalStateException if a worker's task calls it, or another thread than the pinned one */
     public void check() {
-        if (owner instanceof Thread thread && (thread != Thread.currentThread() || isWorker)) {
-            throw new IllegalStateException("only the hub's thread may do this, and not %s"
-                    .formatted(thread == Thread.currentThread() ? "a worker's task" : Thread.currentThread()));
+        if (IS_WORKER.get() || (owner instanceof Thread thread && thread != Thread.currentThread())) {
+            throw new IllegalStateException("only the hub's thread may do this, and not "
+                    + (IS_WORKER.get() ? "a worker's task" : Thread.currentThread()));
         }
     }
 
-    /** Runs work that another thread could have been given. */
-    <R> R asWorker(Supplier<R> work) {
-        if (owner != Thread.currentThread() || isWorker) {
-            return work.get();
-        }
-        isWorker = true;
+    /** Runs work that any thread could have been given. */
+    static <R> R asWorker(Supplier<R> work) {
+        Boolean wasWorker = IS_WORKER.get();
+        IS_WORKER.set(true);
         try {
             return work.get();
         } finally {
-            isWorker = false;
+            IS_WORKER.set(wasWorker);
         }
     }
 }

@@ -45,7 +45,7 @@ public final class WorkerPool {
             items.forEach(item -> results.add(work.apply(item)));
             return results;
         }
-        return hubThread.asWorker(
+        return HubThread.asWorker(
                 new SharedJob<>(items, work, SlabPlacement.current().on(workers))::run);
     }
 
@@ -60,7 +60,7 @@ public final class WorkerPool {
     public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
         SlabPlacement.current().on(workers).execute(() -> {
             try {
-                R result = hubThread.asWorker(work);
+                R result = HubThread.asWorker(work);
                 finished.add(now -> then.accept(result, now));
             } catch (RuntimeException | Error e) {
                 finished.add(_ -> {
@@ -83,8 +83,7 @@ public final class WorkerPool {
         workers.execute(() -> {
             try {
                 if (!isAbandoned.getAsBoolean()) {
-                    hubThread
-                            .asWorker(step)
+                    HubThread.asWorker(step)
                             .ifPresentOrElse(
                                     result -> finished.add(_ -> then.accept(result)),
                                     () -> inSteps(step, isAbandoned, then, onFailure));

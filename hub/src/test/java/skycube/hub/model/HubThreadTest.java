@@ -14,9 +14,9 @@ final class HubThreadTest {
     private final SiteNumbers numbers = new SiteNumbers(pool.hubThread());
 
     @Test
-    void anyThreadMaySetUpAHubButOnlyOneMayChangeItAfterItsFirstTurn() {
+    void threadsMayTakeTurnsAtAHubOnlyUntilItIsPinnedToOne() {
         assertThat(onAnotherThread(() -> numbers.of("fra"))).isZero();
-        pool.hubThread().claim();
+        pool.hubThread().pin();
 
         assertThat(numbers.of("gru")).isOne();
         assertThatThrownBy(() -> onAnotherThread(() -> numbers.of("sin")))
@@ -25,7 +25,6 @@ final class HubThreadTest {
 
     @Test
     void aWorkersTaskMayReadButNotChangeTheHubEvenOnTheHubsOwnThread() {
-        pool.hubThread().claim();
         numbers.of("fra");
 
         assertThat(pool.map(List.of("fra"), numbers::of)).containsExactly(0);

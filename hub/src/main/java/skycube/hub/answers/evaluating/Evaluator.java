@@ -127,7 +127,6 @@ public final class Evaluator {
     }
 
     private void begin(List<PendingAnswer> pendingAnswers, HubKnowledge hub) {
-
         var gatherings = new ArrayList<Gathering>();
         for (PendingAnswer pending : admit(pendingAnswers, hub)) {
             gatherings.add(new Gathering(pending, lossNotes.sitesToLeaveOut(pending, hub)));
@@ -241,7 +240,7 @@ public final class Evaluator {
         paneEvaluator.act(hub);
         takeResults(hub);
         publisher.poll(hub);
-        // Their totals have not lossNotes since they were evaluated, and are the largest that there are.
+        // Their totals have not changed since they were evaluated, and are the largest that there are.
         while (largeFinals.nextToMerge().orElse(null) instanceof PendingAnswer pending) {
             attempt(pending, () -> pending.want(largeFinals.pursueMerge(pending, hub), Haste.NONE, hub.now()), hub);
         }

@@ -106,7 +106,6 @@ public final class FinalPublisher {
 
     private void show(PendingAnswer pending, Function<SharedPlan, Answer> stored) {
         SharedPlan sharedPlan = pending.sharedPlan();
-
         sharedPlan.onFinal(pending.window());
         finals.derived().announce(sharedPlan.plan().fingerprint(), pending.window());
         pending.onFinal(() -> stored.apply(sharedPlan));

@@ -83,7 +83,6 @@ final class PendingAnswerTest {
 
     @Test
     void aWorkerCannotChangeAWindowsState() {
-        pool.hubThread().claim();
 
         assertThatThrownBy(() -> pool.forEach(List.of(pending), window -> window.onJudged(Optional.empty())))
                 .hasMessageContaining("only the hub's thread");
