@@ -48,6 +48,8 @@ Three runs of 5,000, 12,000 and 12,000 random expressions over numbers and patte
 
 One of the last three stays: a numeric that is cast to a double can differ in its 16th digit.
 
+The comparison of the drivers with a real PostgreSQL happened to run on a whole minute, and showed that a time with a zone and no seconds was an error. It now gets its seconds, and two further expressions check that.
+
 ## What remains
 
 - PostgreSQL takes a pattern's longest match, and RE2 the first. `RegularExpression` refuses the kinds in which we know them to differ. That is a rule of thumb, and no proof.

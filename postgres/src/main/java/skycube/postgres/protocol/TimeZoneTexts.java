@@ -14,11 +14,16 @@ public final class TimeZoneTexts {
     private static final Pattern TIME =
             Pattern.compile("(\\d{4}[-/ ]\\d\\d?[-/ ]\\d\\d?)([ T][\\d:.]++)? ++([-+][\\d:]++|" + AMBIGUOUS + ")");
 
+    /** DuckDB takes a zone only after the seconds. Java leaves those out on a whole minute. */
+    private static final Pattern MINUTES_BEFORE_ZONE =
+            Pattern.compile("^\\d{4}-\\d\\d?-\\d\\d?[ T]\\d\\d?:\\d\\d(?=[-+Z ])");
+
     private TimeZoneTexts() {}
 
     /** Whether the text is a date or a time with such a zone. */
     public static boolean needsRespelling(String text) {
-        return TIME.matcher(text.strip()).matches();
+        return TIME.matcher(text.strip()).matches()
+                || MINUTES_BEFORE_ZONE.matcher(text.strip()).find();
     }
 
     public static void requireUnambiguous(String zone) {
@@ -30,9 +35,10 @@ public final class TimeZoneTexts {
 
     /** A text that DuckDB reads as PostgreSQL reads the given one. A type without a zone ignores the text's. */
     public static String respelled(String text, PgType type) {
-        Matcher time = TIME.matcher(text.strip());
+        String withSeconds = MINUTES_BEFORE_ZONE.matcher(text.strip()).replaceFirst("$0:00");
+        Matcher time = TIME.matcher(withSeconds);
         if (!time.matches()) {
-            return text;
+            return withSeconds;
         }
         String local = time.group(1) + Objects.requireNonNullElse(time.group(2), " 00:00:00");
         if (type != PgType.TIMESTAMPTZ) {
