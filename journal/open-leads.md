@@ -16,7 +16,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | sites | If each node's copy of a record file is damaged at another place, the site needs `accept-data-loss`. The repair copies only whole files |
 | sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
-| lookups | A row `"", `, with a space after the comma, is kept as a null and a space, while `, ` is skipped |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,

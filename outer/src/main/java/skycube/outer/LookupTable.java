@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -38,6 +39,9 @@ import skycube.outer.tree.Trees;
 public final class LookupTable implements TableCatalog.Entry {
     public static final int MAX_CSV_BYTES = 16 << 20;
     private static final int MAX_COLUMNS = 256;
+
+    /** Quotes that follow a space are part of the field. */
+    private static final Pattern SPACES = Pattern.compile(" +(\"\" *)?");
 
     /** @param isUnique whether no text comes twice */
     private record Heading(String name, LookupType type, boolean isUnique) {
@@ -77,6 +81,11 @@ public final class LookupTable implements TableCatalog.Entry {
                         "line %d has %d fields, and the header has %d; put a field that holds a comma in double quotes"
                                 .formatted(csv.line(), row.size(), names.size()));
             }
+            if (looksEmpty(row)) {
+                throw new IllegalArgumentException(
+                        "line %d has only empty fields and spaces; delete that line, or give it a value"
+                                .formatted(csv.line()));
+            }
             IntStream.range(0, row.size()).forEach(place -> surveys.get(place).add(row.get(place)));
         }
         var out = new ByteWriter().varint(rows).varint(names.size());
@@ -85,6 +94,14 @@ public final class LookupTable implements TableCatalog.Entry {
         }
         out.bytes(deflate(file));
         return (differsFromOldReading(text, rows) ? out.flag(true) : out).toArray();
+    }
+
+    /** A row such as {@code "", } would be read as a null and a space, and a null key leaves every NOT IN without a row. */
+    private static boolean looksEmpty(List<@Nullable String> row) {
+        return row.contains(null)
+                && row.stream()
+                        .allMatch(
+                                field -> field == null || SPACES.matcher(field).matches());
     }
 
     /** Other files get no flag, so that a lookup keeps the version that it had in every earlier release. */
@@ -170,6 +187,12 @@ public final class LookupTable implements TableCatalog.Entry {
         if (names.size() == 1 && names.getFirst().matches("(?s).*[;\t].*")) {
             throw new IllegalArgumentException(
                     "the header is separated by semicolons or tabs; save the file with commas");
+        }
+        if (names.size() > 1 && names.contains("")) {
+            throw new IllegalArgumentException("column %d has no name in the first line; name it, or remove it%s"
+                    .formatted(
+                            names.indexOf("") + 1,
+                            names.getLast().isEmpty() ? ". A comma at the end of a line adds a column" : ""));
         }
         if (names.contains("")
                 || names.size() > MAX_COLUMNS
