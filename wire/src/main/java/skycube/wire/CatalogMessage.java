@@ -28,7 +28,8 @@ public sealed interface CatalogMessage extends Message {
     record Stored(long messages) implements CatalogMessage {}
 
     /**
-     * Asks for all changes of the receiver's catalog at once, followed by a {@link ChangesSent}.
+     * Asks for all changes of the receiver's catalog at once, followed by a {@link ChangesSent}. In a {@link
+     * PeerMessage.Relayed}, it asks the other hub to exchange catalogs with that site, and then to reply in the same way.
      *
      * @param request it rises from one such message to the next
      */

@@ -93,6 +93,11 @@ final class CatalogSender {
         return storedInFull == catalog;
     }
 
+    /** Those of its entries that the peer may lack, and perhaps some more. */
+    List<SignedEntry> unconfirmedOf(Catalog catalog) {
+        return catalog.beyond(storedInFull);
+    }
+
     boolean hasSentAll(Catalog catalog) {
         return offered == catalog && unsent.isEmpty();
     }

@@ -12,7 +12,13 @@ public enum Feature {
      * A site's log remembers unnamed batches for a day, lets a producer reuse the name of an ended lease, and puts off old records after
      * every start on disks that may be old. These rules decide what a stored entry means, so a log whose fleet has format 8 keeps the earlier ones.
      */
-    LOG_RULES_OF_FORMAT_9(9);
+    LOG_RULES_OF_FORMAT_9(9),
+
+    /**
+     * Both hubs acknowledge a change of the catalog only once a quorum of the sites has it. So a quorum is enough to learn of every such
+     * change, a removed hub can drop what no quorum has, and each hub exchanges catalogs with a site when the other asks it to.
+     */
+    CATALOG_BY_QUORUM(10);
 
     private final int format;
 

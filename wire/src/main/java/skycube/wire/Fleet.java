@@ -221,18 +221,6 @@ public record Fleet(
                 && history.entries().stream().flatMap(FleetSettings::hubsIn).anyMatch(name::equals);
     }
 
-    /** Whether that hub has joined after the founding, and an earlier list of the hubs had it too. */
-    public boolean mayHaveAddedAgain(Hub hub) {
-        return hub.joinedIn() > 1
-                && history.entries().stream().flatMap(FleetSettings::hubsIn).anyMatch(hub.name()::equals);
-    }
-
-    public boolean hasRemovedAnyHub() {
-        return history.entries().stream()
-                .flatMap(FleetSettings::hubsIn)
-                .anyMatch(name -> hub(name).isEmpty());
-    }
-
     /** The names of the earlier version's sites that begin later in this one. */
     public Set<String> sitesPostponedFrom(Fleet earlier) {
         return sites.stream()

@@ -112,6 +112,16 @@ public final class Session {
         return hasTheirCatalog && sender.peerHasStoredAll(catalog);
     }
 
+    /** The peer has stored all of that catalog once {@link #peerHasStored} is true of each of these. */
+    public List<Catalog.Entry> unconfirmedEntriesOf(Catalog catalog) {
+        return sender.unconfirmedOf(catalog).stream().map(SignedEntry::entry).toList();
+    }
+
+    /** Whether this end has stored all that the peer had when that request, or a later one, reached it. */
+    public boolean hasStoredReplyTo(long request) {
+        return answeredRequest >= request && unstored.isEmpty();
+    }
+
     /** Asks the peer for the latest changes of its catalog, unless a request of that number or a later one has gone. */
     public void requestChanges(long request, Now now) {
         if (request > ownRequest) {

@@ -20,10 +20,10 @@ import skycube.app.topology.YamlFile;
 record QueryFolderSync(FailoverClient hubs, Terminal terminal) {
     private static final String SUFFIX = ".yaml";
 
-    /** Each PUT waits for a second machine, so a large folder has several under way: one for this many files. */
-    private static final int FILES_PER_REQUEST = 50;
+    /** Each PUT waits for a quorum of the sites, so a large folder has several under way: one for this many files. */
+    private static final int FILES_PER_REQUEST = 10;
 
-    private static final int MOST_AT_ONCE = 128;
+    private static final int MOST_AT_ONCE = 512;
 
     /** @param rival the other query that has the name, if there is one */
     private record Put(

@@ -19,7 +19,7 @@ import skycube.outer.Lookups;
  * deletes one.
  */
 final class LookupHandlers {
-    /** The second machine may be behind a thin link. */
+    /** The sites may be behind thin links. */
     private static final long CONFIRM_MILLIS = 60_000;
 
     private static final long TRANSFER_WAIT_MILLIS = 5_000;

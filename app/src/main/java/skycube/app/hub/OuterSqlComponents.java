@@ -53,8 +53,7 @@ record OuterSqlComponents(
         var sites = new HubPartSource(hubCaller);
         Function<ReaderScope, OneTimeSqlRunner> oneTime = scope -> {
             var checkedLookups = new QuestionLookups(
-                    lookups,
-                    upload -> hubCaller.await((hub, now) -> hub.awaitUploadsAfter(upload, LOOKUP_CHECK_MILLIS, now)));
+                    lookups, () -> hubCaller.await((hub, now) -> hub.awaitCatalogChanges(LOOKUP_CHECK_MILLIS, now)));
             TableCatalog tables =
                     AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(

@@ -36,19 +36,16 @@ import skycube.wire.QueryDefinition;
 record QueryHandlers(
         HubCaller hubCaller, HubStatusCache statusCache, StandingAnswerService standing, QuotaEnforcer quotas) {
     private static final String AMBIGUOUS =
-            "this request may be meant for another query named \"%1$s\": one that was deleted, or one at the other hub, which is"
-                    + " out of reach. Nothing was changed. To delete the query that has the name here and now,"
+            "this request may be meant for another query that was given the name \"%1$s\", and was deleted or renamed."
+                    + " Nothing was changed. To delete the query that has the name here and now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
 
     private static final String NOT_FREE = "that name is not free; choose another";
 
     static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
     static final String UNCONFIRMED =
-            "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
-    private static final String MAY_BE_DELETED =
-            ". A query that exists already, or that reads a lookup, is confirmed by the other hub, or else by"
-                    + " all sites, since either may have just been changed there. After a hub has rebooted, lost its disk or been removed,"
-                    + " every site in service must be heard once. For a new query it is then enough to upload its lookups again";
+            "a quorum of the sites has not confirmed it (of two sites: both, or one and the other hub). `skycube status` shows"
+                    + " who is out of reach. The change may still take effect, and asking again is safe";
 
     void put(HttpCall call) throws IOException, InterruptedException {
         ReaderScope scope = call.scope();
@@ -68,7 +65,7 @@ record QueryHandlers(
                         .with("existing", json(holder));
             case RegistrationResult.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
-            case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
+            case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
 
@@ -77,12 +74,10 @@ record QueryHandlers(
         if (hubCaller.hub().definition(request.name()).isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
-        return hubCaller.await((hub, now) -> {
-            if (hub.definition(request.name()).isEmpty()) {
-                QuotaEnforcer.requireRoomForQuery(scope, hub.definitions().values());
-            }
-            return hub.register(request, now);
-        });
+        return hubCaller.await((hub, now) -> hub.register(
+                request,
+                () -> QuotaEnforcer.requireRoomForQuery(scope, hub.definitions().values()),
+                now));
     }
 
     void get(HttpCall call) throws IOException {
@@ -131,8 +126,7 @@ record QueryHandlers(
         switch (deletion) {
             case DELETED -> call.replyNoContent();
             case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));
-            case UNCONFIRMED ->
-                throw new Problem(503, UNCONFIRMED + ". A deletion takes the other hub, or else two sites");
+            case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
             case AMBIGUOUS -> throw new Problem(409, AMBIGUOUS.formatted(name));
             case FORBIDDEN -> throw forbidden(name, id, grant.scope());
         }

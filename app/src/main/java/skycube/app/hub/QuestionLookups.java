@@ -5,9 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import skycube.duckdb.TypedColumn;
-import skycube.hub.model.LookupUpload;
 import skycube.outer.Lookups;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
@@ -18,21 +17,21 @@ import skycube.outer.cut.TableName;
  */
 final class QuestionLookups implements TableCatalog {
     private final Lookups lookups;
-    private final Predicate<LookupUpload> awaitUploadsAfter;
+    private final BooleanSupplier awaitUploads;
     private final Map<TableName, Optional<Entry>> found = new ConcurrentHashMap<>();
 
-    /** @param awaitUploadsAfter returns whether the hub has every upload that was acknowledged after that one */
-    QuestionLookups(Lookups lookups, Predicate<LookupUpload> awaitUploadsAfter) {
+    /** @param awaitUploads returns whether the hub has every upload that has been acknowledged */
+    QuestionLookups(Lookups lookups, BooleanSupplier awaitUploads) {
         this.lookups = lookups;
-        this.awaitUploadsAfter = awaitUploadsAfter;
+        this.awaitUploads = awaitUploads;
     }
 
     @Override
     public Optional<Entry> find(TableName name) {
         return found.computeIfAbsent(
                 name,
-                _ -> lookups.named(name).flatMap(known -> {
-                    boolean isCurrent = awaitUploadsAfter.test(known.upload());
+                _ -> lookups.named(name).flatMap(_ -> {
+                    boolean isCurrent = awaitUploads.getAsBoolean();
                     return lookups.named(name)
                             .map(newest -> isCurrent ? newest.table() : new PossiblyReplaced(newest.table()));
                 }));

@@ -26,7 +26,7 @@ class QuestionLookupsTest {
     void aLookupThatMayHaveBeenReplacedMakesNoFinalAnswer() {
         upload(1, "old\n1\n");
 
-        assertThat(new QuestionLookups(lookups, _ -> false)
+        assertThat(new QuestionLookups(lookups, () -> false)
                         .find(PRICES)
                         .orElseThrow()
                         .isFinal())
@@ -36,7 +36,7 @@ class QuestionLookupsTest {
     @Test
     void aQuestionReadsTheUploadThatItsInquiryHasBrought() {
         upload(1, "old\n1\n");
-        var question = new QuestionLookups(lookups, _ -> {
+        var question = new QuestionLookups(lookups, () -> {
             upload(2, "new\n2\n");
             return true;
         });

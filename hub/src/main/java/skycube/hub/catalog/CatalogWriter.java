@@ -2,7 +2,6 @@ package skycube.hub.catalog;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -19,15 +18,18 @@ import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.DeletedIds;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
 
 /**
  * Writes the entries of a hub's catalog: it hands out their ids, checks that they fit, and removes those that are no longer
  * needed. {@link QueryRegistrar}, {@link QueryDeleter}, {@link LookupUploader} and {@link LookBackRunner} make their changes through it.
+ *
+ * <p>A change has three steps: {@link #awaitChanges}, the change itself, and {@link #awaitStored}. So a hub without a quorum changes nothing.
  */
 public final class CatalogWriter {
-    /** How long a second machine may take to confirm a change of the catalog. */
+    /** How long a quorum may take to confirm a change of the catalog. */
     static final long CONFIRM_MILLIS = 8_000;
     /** A one-time question stays in the catalog if its hub dies. Either hub removes it after this time. */
     private static final long LOOK_BACK_LIFE_MILLIS = 3_600_000;
@@ -42,21 +44,26 @@ public final class CatalogWriter {
     private final LinkComponents links;
     private final AnswerComponents answers;
     private final Supplier<Now> polledAt;
-    private final CatalogUpToDateCheck upToDateCheck;
+    private final CatalogQuorum quorum;
     private final LookupUploadManager lookups;
-    private final DeniedQueries denied;
+    private final HubRemovalTracker removal;
     private final TimedWaits waits = new TimedWaits();
 
     private long clearedAt;
+    private CompletableFuture<Boolean> rejoining = CompletableFuture.completedFuture(false);
     /** Each id that is taken must enter the catalog, or it leaves a gap between two {@link DeletedIds} for good. */
     private long nextId;
 
-    /** @param polledAt the time of the hub's latest turn */
+    /**
+     * @param isSureOfFleet whether this hub can have missed no change of the fleet
+     * @param polledAt the time of the hub's latest turn
+     */
     public CatalogWriter(
             HubDependencies parts,
             HubCatalogStore catalogStore,
             LinkComponents links,
             AnswerComponents answers,
+            BooleanSupplier isSureOfFleet,
             Supplier<Now> polledAt) {
 
         self = parts.name();
@@ -65,8 +72,8 @@ public final class CatalogWriter {
         this.answers = answers;
         this.polledAt = polledAt;
         lookups = new LookupUploadManager(catalogStore::catalog);
-        denied = new DeniedQueries(parts.store());
-        upToDateCheck = new CatalogUpToDateCheck(parts.store(), links, polledAt);
+        removal = new HubRemovalTracker(self, parts.store());
+        quorum = new CatalogQuorum(links, isSureOfFleet, parts.draft(), parts.random());
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
     }
@@ -77,12 +84,12 @@ public final class CatalogWriter {
     }
 
     public void learnProved(List<SignedEntry> entries) {
+        changeCatalog(() -> catalogStore.add(entries));
+    }
+
+    private void changeCatalog(Runnable change) {
         Catalog before = catalogStore.catalog();
-        catalogStore.add(entries);
-        catalogStore.add(SignedEntry.unsigned(entries.stream()
-                .filter(signed -> !before.has(signed.entry()))
-                .flatMap(signed -> tombstoneIfDenied(signed.entry()))
-                .toList()));
+        change.run();
         Catalog after = catalogStore.catalog();
         if (after != before) {
             answers.plans()
@@ -93,30 +100,6 @@ public final class CatalogWriter {
         }
     }
 
-    private Stream<QueryDefinition> tombstoneIfDenied(Catalog.Entry entry) {
-        return entry instanceof QueryDefinition query && !query.deleted() && denied.contains(query)
-                ? Stream.of(query.tombstone(query.name(), query.createdAt()))
-                : Stream.empty();
-    }
-
-    /** A DELETE is told that there is no such query. It is carried out after all if a removed hub brings one back. */
-    void noteDenial(String name, OptionalLong id) {
-        if (links.sites().fleet().hasRemovedAnyHub() && !name.startsWith("~")) {
-            denied.add(name, id, Math.min(time(), removedHubsQueriesBefore()));
-        }
-    }
-
-    /**
-     * A removed hub takes queries until it hears of its removal. While this hub is the only one, no other can have added a query
-     * that is unknown here. A hub of the fleet can, and may yet acknowledge it when the PUT is repeated.
-     */
-    private long removedHubsQueriesBefore() {
-        long removedAt = links.membership().diskLosses().atEitherHub();
-        return links.peer().name().isEmpty()
-                ? Math.max(removedAt, links.sites().time().sealed())
-                : removedAt;
-    }
-
     /** Before this time, the other hub may have made windows anew without asking this folder for their finals. */
     private long unaskedBefore() {
         return links.sites().fleet().hub(self).isEmpty()
@@ -124,45 +107,55 @@ public final class CatalogWriter {
                 : links.membership().diskLosses().atThisHub();
     }
 
-    /** See {@link CatalogUpToDateCheck#isGivenUp}. */
-    public boolean isGivenUp(String site, Catalog.Entry entry) {
-        return upToDateCheck.isGivenUp(site, entry);
-    }
-
+    /** Call it when the entries that have arrived are stored, and before the catalog is offered to other nodes. */
     public void poll(Now now) {
+        followOwnRemoval(now);
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
-            removeUnneededEntries();
+            removeUnneededEntries(now.elapsed() + CONFIRM_MILLIS);
         }
-        upToDateCheck.poll(catalogStore.synced(), now);
+        quorum.advance(now);
         waits.poll(now);
+        quorum.send(now);
     }
 
-    private void removeUnneededEntries() {
+    /** A hub that was removed brings nothing back: once it is added again, it keeps only the entries that a quorum sends it. */
+    private void followOwnRemoval(Now now) {
+        Fleet fleet = links.sites().fleet();
+        if (!catalogStore.isWithholding() && removal.wasRemoved(fleet)) {
+            catalogStore.withholdEntries();
+            links.connections().hangUpOnAll(now); // Each open session would go on offering the old entries.
+        }
+        if (catalogStore.isWithholding() && fleet.hub(self).isPresent() && rejoining.isDone()) {
+            rejoining = awaitChanges(now.elapsed() + CONFIRM_MILLIS);
+        }
+    }
+
+    private void finishRejoining() {
+        Fleet fleet = links.sites().fleet();
+        if (catalogStore.isWithholding() && fleet.hub(self).isPresent()) {
+            changeCatalog(catalogStore::dropWithheldEntries);
+            removal.onRejoined(fleet);
+        }
+    }
+
+    private void removeUnneededEntries(long deadline) {
+        long sealed = links.sites().time().sealed();
         learn(catalogStore
-                .lookBacksBefore(links.sites().time().sealed() - LOOK_BACK_LIFE_MILLIS)
+                .lookBacksBefore(sealed - LOOK_BACK_LIFE_MILLIS)
                 .map(DeletedIds::of)
                 .toList());
-        removeOldTombstones();
-        boolean isInTouch = links.peer().name().isEmpty() || links.hasPeersCatalog();
-        learn(
-                lookups
-                        .takeUnneeded(
-                                isInTouch,
-                                upToDateCheck::mayHaveLostChangeAfter,
-                                links.sites().time().sealed())
-                        .stream()
-                        .map(DeletedIds::of)
-                        .toList());
+        removeOldTombstones(deadline);
+        if (lookups.hasOutdatedUploads()) {
+            var _ = awaitChanges(deadline)
+                    .thenAccept(isCurrent -> remove(lookups.takeUnneeded(isCurrent && hearsEveryHub(), sealed)));
+        }
     }
 
-    /** A tombstone goes only once a second machine has both it and the digest of its name, so that a lost disk forgets neither. */
-    private void removeOldTombstones() {
+    /** A tombstone goes only once a quorum has the digest of its name, so that lost disks cannot forget both. */
+    private void removeOldTombstones(long deadline) {
         List<QueryDefinition> newestFirst = catalogStore.names().dispensableTombstones();
-        List<QueryDefinition> old = newestFirst.stream()
-                .skip(TOMBSTONES_KEPT)
-                .filter(links.catalogs()::isStoredElsewhere)
-                .toList();
+        List<QueryDefinition> old = newestFirst.stream().skip(TOMBSTONES_KEPT).toList();
         DeletedNames remembered = catalogStore.deletedNames();
         if (!old.isEmpty() && !old.stream().map(QueryDefinition::name).allMatch(remembered.matcher())) {
             // The newer names go in too, so one entry serves for the next thousand deletions.
@@ -173,12 +166,13 @@ public final class CatalogWriter {
             learn(entries);
         }
         if (!old.isEmpty()) {
-            BooleanSupplier areNamesKept =
-                    () -> remembered.entries().stream().allMatch(links.catalogs()::isStoredElsewhere);
-            var _ = waits.await(areNamesKept, CONFIRM_MILLIS, polledAt.get())
-                    .thenAccept(areKept ->
-                            learn(areKept ? old.stream().map(DeletedIds::of).toList() : List.of()));
+            var _ = awaitStored(remembered.entries(), deadline)
+                    .thenAccept(areKept -> remove(areKept ? old : List.of()));
         }
+    }
+
+    private void remove(List<QueryDefinition> entries) {
+        learn(entries.stream().map(DeletedIds::of).toList());
     }
 
     public LookupIndex lookups() {
@@ -191,8 +185,7 @@ public final class CatalogWriter {
 
     /** Adds an upload that comes after all others of its name, or says why there is no room for it. A deletion needs none. */
     Optional<String> tryAddUpload(String name, byte[] content, String owner) {
-        List<QueryDefinition> pieces =
-                lookups.draft(name, content, owner, nextId, upToDateCheck.afterLostChanges(time()));
+        List<QueryDefinition> pieces = lookups.draft(name, content, owner, nextId, time());
         Optional<String> refusal = content.length > 0 ? catalogStore.quota().refusal(pieces) : Optional.empty();
         if (refusal.isEmpty()) {
             nextId += pieces.size();
@@ -201,18 +194,45 @@ public final class CatalogWriter {
         return refusal;
     }
 
-    /** Completes with whether every change has arrived that was acknowledged before now. */
-    CompletableFuture<Boolean> awaitChanges(Now now) {
-        return waits.await(upToDateCheck.inquire(now), CONFIRM_MILLIS, now);
+    /** Completes with whether this hub has, by that elapsed time, every change that was acknowledged before now. */
+    CompletableFuture<Boolean> awaitChanges(long deadline) {
+        return waits.await(quorum.read(deadline), deadline).thenApply(isCurrent -> {
+            if (isCurrent) {
+                finishRejoining();
+            }
+            return isCurrent;
+        });
     }
 
-    /** Completes in a later {@link #poll}, with whether the condition came true in time. */
-    CompletableFuture<Boolean> await(BooleanSupplier condition, long millis, Now now) {
-        return waits.await(condition, millis, now);
+    /** The same for a one-time question, which does not wait for a quorum that is out of reach. */
+    public CompletableFuture<Boolean> awaitChangesIfInReach(long waitMillis, Now now) {
+        return quorum.isInReach(now)
+                ? awaitChanges(now.elapsed() + waitMillis)
+                : CompletableFuture.completedFuture(false);
     }
 
-    CatalogUpToDateCheck upToDateCheck() {
-        return upToDateCheck;
+    /** Completes with whether a quorum has stored those entries by that elapsed time, so that they may be acknowledged. */
+    CompletableFuture<Boolean> awaitStored(List<QueryDefinition> entries, long deadline) {
+        return waits.await(quorum.write(entries, deadline), deadline);
+    }
+
+    /** Completes in a later {@link #poll}, with whether the condition came true by that elapsed time. */
+    CompletableFuture<Boolean> await(BooleanSupplier condition, long deadline) {
+        return waits.await(condition, deadline);
+    }
+
+    /** Whether this hub hears of the other's changes as they are made, and can expect a quorum to store its own. */
+    boolean isInStep(Now now) {
+        return hearsEveryHub() && quorum.isInReach(now) && !catalogStore.isWithholding();
+    }
+
+    /** Hubs that have heard no site cannot tell a new cluster from one whose sites hold a catalog. */
+    boolean mayLackSitesEntries() {
+        return links.sites().fleet().isDraft();
+    }
+
+    private boolean hearsEveryHub() {
+        return links.peer().name().isEmpty() || links.hasPeersCatalog();
     }
 
     /** The id that the definition for the next {@link #tryAdd} must have. */

@@ -52,6 +52,13 @@ final class DeletedNames {
         }
     }
 
+    /** Call it for each entry that the catalog loses. */
+    void onRemoved(Catalog.Entry entry) {
+        if (entry instanceof QueryDefinition carrier) {
+            entriesById.remove(carrier.id());
+        }
+    }
+
     /** The entries that the catalog has. */
     List<QueryDefinition> entries() {
         return List.copyOf(entriesById.values());

@@ -1,10 +1,14 @@
 package skycube.hub.catalog;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.CatalogSigner;
@@ -36,6 +40,9 @@ public final class HubCatalogStore {
     private final DeletedNames deletedNames = new DeletedNames();
     private Catalog catalog;
     private Catalog synced = Catalog.EMPTY;
+    /** Present while a hub that was removed has yet to rejoin: the entries that it has been sent, or has made, since it found out. */
+    private @Nullable Catalog sinceRemoval;
+
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names = NameIndex.EMPTY;
 
@@ -48,7 +55,7 @@ public final class HubCatalogStore {
         store.scan(DELETED_IDS.prefix(), (_, value) -> stored.add(load(value, DeletedIds::read)));
         catalog = Catalog.EMPTY.with(stored);
         account(List.of(), catalog.withoutFleet().toList());
-        replaceBy(catalog, Catalog.EMPTY);
+        replaceBy(signed(catalog, Catalog.EMPTY));
         sync();
     }
 
@@ -61,18 +68,37 @@ public final class HubCatalogStore {
         return catalog;
     }
 
-    /** The catalog as of the last {@link #sync}. */
+    /** What other nodes may hear of, as of the last {@link #sync}. */
     public Catalog synced() {
         return synced;
     }
 
-    /** Puts all changes on disk together, however many requests have made them, and returns the catalog. */
+    /** Puts all changes on disk together, however many requests have made them, and returns what other nodes may hear of. */
     public Catalog sync() {
-        if (synced != catalog) {
+        Catalog shared = requireNonNullElse(sinceRemoval, catalog);
+        if (synced != shared) {
             store.sync();
-            synced = catalog;
+            synced = shared;
         }
         return synced;
+    }
+
+    /**
+     * Keeps the present entries from other nodes, until those send them again. They stay in force at this hub meanwhile, since it
+     * deletes a query's finals with the query, and may have the only copies of some.
+     */
+    void withholdEntries() {
+        sinceRemoval = Catalog.EMPTY.with(catalog.signedFleet().stream().toList());
+    }
+
+    boolean isWithholding() {
+        return sinceRemoval != null;
+    }
+
+    /** Drops the entries that no node has sent since {@link #withholdEntries}. */
+    void dropWithheldEntries() {
+        replaceBy(requireNonNull(sinceRemoval));
+        sinceRemoval = null;
     }
 
     public SortedMap<String, QueryDefinition> byName() {
@@ -91,28 +117,40 @@ public final class HubCatalogStore {
         return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
     }
 
-    /** Takes entries that are known to be genuine, with or without a proof.  */
+    /** Takes entries that are known to be genuine, with or without a proof. */
     void add(List<SignedEntry> entries) {
-        Catalog merged = catalog.with(
-                entries.stream().filter(one -> !catalog.has(one.entry())).toList());
-        if (merged == catalog) {
-            return;
+        if (sinceRemoval != null) {
+            sinceRemoval = merged(sinceRemoval, entries);
         }
-        replaceBy(merged, catalog);
+        Catalog merged = merged(catalog, entries);
+        if (merged != catalog) {
+            replaceBy(merged);
+        }
+    }
+
+    private Catalog merged(Catalog known, List<SignedEntry> entries) {
+        Catalog merged = known.with(
+                entries.stream().filter(one -> !known.has(one.entry())).toList());
+        return merged == known ? known : signed(merged, known);
     }
 
     /**
-     * Joins its ranges of deleted ids, signs what needs it, and stores the difference.
+     * Joins its ranges of deleted ids, and signs what needs it.
      *
      * @param signed a catalog whose entries need no new signature
      */
-    private void replaceBy(Catalog merged, Catalog signed) {
+    private Catalog signed(Catalog merged, Catalog signed) {
         Catalog joined = merged.with(SignedEntry.unsigned(merged.joinedRanges()));
         List<SignedEntry> toSign = Stream.concat(joined.signedFleet().stream(), joined.addedSince(signed))
                 .filter(one -> one.proof().authority() != signer.authority())
                 .toList();
+        return joined.with(workerPool.map(toSign, one -> signer.sign(one.entry())));
+    }
+
+    /** Stores the difference. */
+    private void replaceBy(Catalog next) {
         Catalog before = catalog;
-        catalog = joined.with(workerPool.map(toSign, one -> signer.sign(one.entry())));
+        catalog = next;
         List<SignedEntry> removed = catalog.removedSince(before).toList();
         List<SignedEntry> added = catalog.addedSince(before).toList();
         store.write(Stream.<Store.Change>concat(
@@ -126,6 +164,7 @@ public final class HubCatalogStore {
         NameIndex next = names;
         for (SignedEntry old : removed) {
             quota.remove(old.entry());
+            deletedNames.onRemoved(old.entry());
             next = old.entry() instanceof QueryDefinition one ? next.after(one, false) : next;
         }
         for (SignedEntry news : added) {

@@ -56,16 +56,15 @@ public final class LookBackRunner {
                                 || (listsRecords && hasOpenLines(question))
                                 || lacksOnlyRefusingSites(question)
                                 || isAbandoned.getAsBoolean(),
-                        timeoutMillis,
-                        now)
+                        now.elapsed() + timeoutMillis)
                 .thenCompose(_ -> answers.reader().read(question, span.start(), null, polledAt.get()))
                 .thenApply(reply -> withMostSites(question, reply))
                 .thenApply(lookup -> lookup instanceof AnswerReply.Found(Answer answer)
                                 && !answer.missing().isEmpty()
                         ? new AnswerReply.Found(explainMissing(question, answer))
                         : lookup)
-                .whenComplete((_, _) -> writer.await(() -> true, 0, polledAt.get())
-                        .thenRun(() -> writer.learn(List.of(DeletedIds.of(question)))));
+                .whenComplete((_, _) ->
+                        writer.await(() -> true, 0).thenRun(() -> writer.learn(List.of(DeletedIds.of(question)))));
     }
 
     /** A question gets no later revision, so wide bounds are no reason to keep a site out of its answer. */

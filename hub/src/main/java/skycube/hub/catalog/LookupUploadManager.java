@@ -62,17 +62,15 @@ public final class LookupUploadManager {
      * The pieces of the uploads that were unneeded at the last call too. Call it about once a minute. No hub adds a query over an
      * upload that it knows to be replaced, and in that minute each has heard of the other's uploads and queries.
      *
-     * @param isInTouch whether the other hub, if there is one, is connected
-     * @param mayHaveLostChangeAfter whether an absent site can have the only copy of a query or an upload from after a time
+     * @param isInTouch whether this hub has just read the catalog at a quorum, and hears the other hub if there is one
      */
-    List<QueryDefinition> takeUnneeded(boolean isInTouch, LongPredicate mayHaveLostChangeAfter, long time) {
+    List<QueryDefinition> takeUnneeded(boolean isInTouch, long time) {
         Set<Long> used = catalog.get().live().stream()
                 .flatMap(query -> query.cut().stream())
                 .flatMap(cut -> cut.lookups().stream())
                 .collect(Collectors.toSet());
         List<LookupUpload> unneeded = index().all().stream()
                 .filter(upload -> isInTouch && isUnneeded(upload, used::contains, time))
-                .filter(upload -> !mayHaveLostChangeAfter.test(neededByChangesAfter(upload)))
                 .toList();
         List<QueryDefinition> pieces = unneeded.stream()
                 .filter(upload -> wereUnneeded.contains(upload.id()))
@@ -82,9 +80,9 @@ public final class LookupUploadManager {
         return pieces;
     }
 
-    /** A later query may use an upload, and a deletion may have to hide an upload of any age. */
-    private static long neededByChangesAfter(LookupUpload upload) {
-        return upload.isDeletion() ? Long.MIN_VALUE : upload.createdAt();
+    /** Whether any upload has been replaced or deleted, or lacks pieces. */
+    boolean hasOutdatedUploads() {
+        return index().all().stream().anyMatch(upload -> !index.isCurrent(upload.id()));
     }
 
     /** A deletion is needed while an upload that it hides is there. */

@@ -72,14 +72,6 @@ final class NameIndex {
                 .or(() -> Optional.of(displacedName(definition)).filter(live::containsKey));
     }
 
-    /** Whether several live queries were given that name, so that all but the oldest go by another. */
-    boolean isContested(String name) {
-        return claims.getOrDefault(name, List.of()).stream()
-                        .filter(claim -> !claim.deleted())
-                        .count()
-                > 1;
-    }
-
     /** The tombstones of the queries that were deleted under that name. */
     List<QueryDefinition> deletedAs(String name) {
         return claims.getOrDefault(name, List.of()).stream()

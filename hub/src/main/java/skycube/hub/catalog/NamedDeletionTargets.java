@@ -8,7 +8,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 
 /**
- * Stores which query a DELETE by name was meant for, if the hub could not carry it out at once. The name may then pass to an older query
+ * Stores which query a DELETE by name was meant for. While the request waits for a quorum, the name may pass to an older query
  * of the other hub, and no tombstone would keep the request, or a repeat of it, from deleting that one.
  *
  * <pre>

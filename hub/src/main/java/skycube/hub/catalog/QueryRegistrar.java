@@ -2,15 +2,14 @@ package skycube.hub.catalog;
 
 import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.links.LinkComponents;
-import skycube.hub.model.LookupUpload;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.RegistrationResult.NameTaken;
@@ -24,19 +23,13 @@ import skycube.wire.StoredQueryDecomposition;
 /** Adds standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
 public final class QueryRegistrar {
     private final CatalogWriter writer;
-    private final LookupUploader uploader;
     private final HubCatalogStore catalogStore;
     private final LinkComponents links;
     private final Supplier<Now> polledAt;
 
     public QueryRegistrar(
-            CatalogWriter writer,
-            LookupUploader uploader,
-            HubCatalogStore catalogStore,
-            LinkComponents links,
-            Supplier<Now> polledAt) {
+            CatalogWriter writer, HubCatalogStore catalogStore, LinkComponents links, Supplier<Now> polledAt) {
         this.writer = writer;
-        this.uploader = uploader;
         this.catalogStore = catalogStore;
         this.links = links;
         this.polledAt = polledAt;
@@ -47,48 +40,51 @@ public final class QueryRegistrar {
         return writer.lackOfRoom(draft(request));
     }
 
-    public CompletableFuture<RegistrationResult> register(QueryRequest request, Now now) {
+    /** @param requireRoom is run just before a new query is added, and throws if the client may add no more */
+    public CompletableFuture<RegistrationResult> register(QueryRequest request, Runnable requireRoom, Now now) {
         request.parts()
                 .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
-        // A query keeps its lookups' versions for good, so this hub must not have missed an upload.
-        return uploadsOf(request.cut())
-                .map(upload -> uploader.awaitUploadsAfter(upload, CONFIRM_MILLIS, now))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-                .map(inquiry -> inquiry.thenCompose(isCurrent -> isCurrent
-                        ? registerOnceTimeIsKnown(request, polledAt.get())
-                        : CompletableFuture.completedFuture(new Unconfirmed())))
-                .orElseGet(() -> registerOnceTimeIsKnown(request, now));
-    }
-
-    private Stream<LookupUpload> uploadsOf(Optional<StoredQueryDecomposition> cut) {
-        return cut.stream().flatMap(it -> it.lookups().stream()).flatMap(id -> writer.lookups().whole(id).stream());
-    }
-
-    /** A query cannot be answered without its lookups, whose uploads may have got only a 503. */
-    private boolean isStoredElsewhere(QueryDefinition query) {
-        return Stream.concat(
-                        Stream.of(query), uploadsOf(query.cut()).flatMap(upload -> upload.pieces().reversed().stream()))
-                .allMatch(writer.upToDateCheck()::isStoredElsewhere);
-    }
-
-    private CompletableFuture<RegistrationResult> registerOnceTimeIsKnown(QueryRequest request, Now now) {
-        if (links.sites().time().hasSecondClock(now) || catalogStore.byName().containsKey(request.name())) {
-            // The query that has the name may just have been deleted at the other hub.
-            return register(request, CONFIRM_MILLIS, now)
-                    .thenCompose(outcome -> outcome instanceof NameTaken
-                            ? writer.awaitChanges(now)
-                                    .thenCompose(_ -> register(request, CONFIRM_MILLIS, polledAt.get()))
-                            : CompletableFuture.completedFuture(outcome));
+        long deadline = now.elapsed() + CONFIRM_MILLIS;
+        if (mayAddAtOnce(request, now)) {
+            return registerAsKnown(request, requireRoom, deadline);
         }
-        // This machine's clock alone must not choose the first window, and a hub that hears nobody could confirm
-        // nothing.
-        return writer.await(() -> links.sites().time().hasSecondClock(polledAt.get()), CONFIRM_MILLIS, now)
-                .thenCompose(isHeard -> isHeard
-                        ? register(request, CONFIRM_MILLIS - polledAt.get().since(now.elapsed()), polledAt.get())
+        return writer.awaitChanges(deadline)
+                .thenCombine(writer.await(() -> knowsTime(polledAt.get()), deadline), Boolean::logicalAnd)
+                .thenCompose(isCurrent -> isCurrent
+                        ? registerAsKnown(request, requireRoom, deadline)
                         : CompletableFuture.completedFuture(new Unconfirmed()));
     }
 
-    private CompletableFuture<RegistrationResult> register(QueryRequest request, long confirmMillis, Now now) {
+    /**
+     * A query with a free name and no lookup depends on no earlier change, so it is spared one of three round trips. A rival of that name
+     * can then only be on its way from the other hub, and both are kept.
+     */
+    private boolean mayAddAtOnce(QueryRequest request, Now now) {
+        return !catalogStore.byName().containsKey(request.name())
+                && lookupsOf(request.cut()).findAny().isEmpty()
+                && writer.isInStep(now)
+                && knowsTime(now);
+    }
+
+    /** This machine's clock alone must not choose a query's first window. */
+    private boolean knowsTime(Now now) {
+        return links.sites().time().hasSecondClock(now);
+    }
+
+    private static Stream<Long> lookupsOf(Optional<StoredQueryDecomposition> cut) {
+        return cut.stream().flatMap(it -> it.lookups().stream());
+    }
+
+    /** A query cannot be answered without its lookups, whose uploads may have got only a 503. */
+    private List<QueryDefinition> withItsLookups(QueryDefinition query) {
+        Stream<QueryDefinition> pieces = lookupsOf(query.cut())
+                .flatMap(id -> writer.lookups().whole(id).stream())
+                .flatMap(upload -> upload.pieces().stream());
+        return Stream.concat(Stream.of(query), pieces).toList();
+    }
+
+    private CompletableFuture<RegistrationResult> registerAsKnown(
+            QueryRequest request, Runnable requireRoom, long deadline) {
         QueryDefinition wanted = draft(request);
         QueryDefinition holder = catalogStore.byName().getOrDefault(request.name(), wanted);
         boolean isNew = holder == wanted;
@@ -96,21 +92,18 @@ public final class QueryRegistrar {
             return CompletableFuture.completedFuture(
                     new NameTaken(writer.describer().describe(request.name(), holder)));
         }
-        if (isNew
-                && !wanted.cut().stream()
-                        .flatMap(cut -> cut.lookups().stream())
-                        .allMatch(writer.lookups()::isCurrent)) {
+        if (isNew) {
+            requireRoom.run();
+        }
+        if (isNew && !lookupsOf(wanted.cut()).allMatch(writer.lookups()::isCurrent)) {
             // A lookup has been replaced since the query was cut, and its old version may be cleared away.
             return CompletableFuture.completedFuture(new RegistrationResult.Unconfirmed());
         }
         if (isNew && writer.tryAdd(wanted).orElse(null) instanceof String refusal) {
             return CompletableFuture.completedFuture(new RegistrationResult.CatalogFull(refusal));
         }
-        // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
-        // name.
-        BooleanSupplier knowsDeletions =
-                isNew ? () -> true : writer.upToDateCheck().inquireAfter(holder.createdAt(), now);
-        return writer.await(() -> knowsDeletions.getAsBoolean() && isStoredElsewhere(holder), confirmMillis, now)
+        // Meanwhile the holder may be deleted, or an older query may arrive and take the name.
+        return writer.awaitStored(withItsLookups(holder), deadline)
                 .thenApply(stored -> catalogStore
                         .names()
                         .nameOf(holder)

@@ -12,9 +12,9 @@ final class TimedWaits {
 
     private final List<Wait> waits = new ArrayList<>();
 
-    /** Completes with whether it came true in time. */
-    CompletableFuture<Boolean> await(BooleanSupplier condition, long millis, Now now) {
-        var wait = new Wait(condition, now.elapsed() + millis, new CompletableFuture<>());
+    /** Completes with whether it came true by that elapsed time. */
+    CompletableFuture<Boolean> await(BooleanSupplier condition, long deadline) {
+        var wait = new Wait(condition, deadline, new CompletableFuture<>());
         waits.add(wait);
         return wait.outcome;
     }

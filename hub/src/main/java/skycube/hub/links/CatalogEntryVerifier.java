@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -41,7 +40,7 @@ import skycube.wire.SignedEntry;
  * stored it. So it is neither believed nor dropped: the site's catalog counts as not yet arrived, until the other hub has
  * sent that entry or an operator has decided.
  *
- * <p>A site is also told to drop a genuine entry that the hubs have given up with it, by its write-off.
+ * <p>A site that is written off is told to drop every query and deletion that this hub lacks, even a genuine one.
  *
  * <pre>
  * 'V' site     signersVersion:8 under which the site was vetted
@@ -110,10 +109,9 @@ public final class CatalogEntryVerifier {
     /**
      * Returns some of the news that has come on those sessions and is to be believed. Later calls return the rest.
      *
-     * @param isGivenUp whether it is too late for that site to bring that entry
+     * @param isGivenUp whether nothing but a newer fleet is taken from that site
      */
-    List<SignedEntry> provedNews(
-            List<Session> sessions, Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
+    List<SignedEntry> provedNews(List<Session> sessions, Catalog catalog, Predicate<String> isGivenUp, Now now) {
         followSigners();
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
@@ -122,7 +120,7 @@ public final class CatalogEntryVerifier {
                 Predicate<SignedEntry> isNews = one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry());
                 giveUp(
                         session.unstored().stream()
-                                .filter(one -> isGivenUp.test(site, one.entry()))
+                                .filter(one -> !(one.entry() instanceof Fleet) && isGivenUp.test(site))
                                 .filter(isNews)
                                 .toList(),
                         session,
@@ -206,8 +204,8 @@ public final class CatalogEntryVerifier {
                 now);
         if (complaints.admits(site, now)) {
             LOG.warn(
-                    "The site {} is written off, and has catalog entries that were lost with a hub's disk, such as {}. The hubs"
-                            + " have answered without them since, so it is told to drop them",
+                    "The site {} is written off, and has catalog entries that this hub lacks, such as {}. Nothing is taken"
+                            + " from such a site, so it is told to drop them",
                     site,
                     describe(entries.getFirst().entry()));
         }

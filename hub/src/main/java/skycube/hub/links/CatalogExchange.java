@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,6 +13,8 @@ import skycube.cube.Now;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.PeerMessage;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
@@ -61,8 +62,9 @@ public final class CatalogExchange {
         return connections.sessionOf(site).filter(Session::hasTheirCatalog).isPresent();
     }
 
+    /** A site from which this hub takes no entries does not count. */
     public boolean hasAnySitesCatalog() {
-        return sitesWhere(Session::hasTheirCatalog).findAny().isPresent();
+        return sitesWhere(Session::hasTheirCatalog).anyMatch(site -> !isGivenUp(site));
     }
 
     /** Whether a site that is in service has greeted, and has yet to send the end of its catalog. */
@@ -73,8 +75,7 @@ public final class CatalogExchange {
     }
 
     /**
-     * Whether every acknowledged query has reached this hub. One that the other hub took is also on a site, so without that
-     * hub it takes the catalogs of all sites.
+     * Whether every acknowledged query has reached this hub. Without the other hub, the catalogs of all sites show that.
      */
     public boolean hasAllQueries(Now now) {
         if (peer.name().isEmpty() || hasPeersCatalog()) {
@@ -89,18 +90,13 @@ public final class CatalogExchange {
         return connections.sessions().anyMatch(session -> session.peerHasStored(entry));
     }
 
-    /** Only sites that are connected to this hub are known to have it. */
-    public Stream<String> sitesThatStored(Catalog.Entry entry) {
-        return connections.isHeldBack(entry) ? Stream.empty() : sitesWhere(session -> session.peerHasStored(entry));
-    }
-
     /** What the other hub has sent and is not yet confirmed, and such entries from the sites as have passed the check. */
-    public List<SignedEntry> provedEntries(Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
+    public List<SignedEntry> provedEntries(Catalog catalog, Now now) {
         List<Session> ofSites =
                 connections.siteSessions().stream().map(SiteSession::session).toList();
         return Stream.of(
                         Stream.ofNullable(peer.session()).flatMap(session -> session.unstored().stream()),
-                        entryCheck.provedNews(ofSites, catalog, isGivenUp, now).stream(),
+                        entryCheck.provedNews(ofSites, catalog, this::isGivenUp, now).stream(),
                         admission.takeProvedFleets().stream())
                 .flatMap(entries -> entries)
                 .toList();
@@ -140,6 +136,13 @@ public final class CatalogExchange {
         if (bytes > MAX_ENTRY_BYTES) {
             throw new CorruptException("it has sent more entries than a catalog can have");
         }
+    }
+
+    /** A site that is written off brings back no entry, unless no site votes any more: it may then have the only copies. */
+    private boolean isGivenUp(String site) {
+        Fleet fleet = sites.fleet();
+        return fleet.site(site).flatMap(FleetSite::writeOff).isPresent()
+                && !fleet.voters().isEmpty();
     }
 
     private boolean isHeldUp(Session session, Now now) {

@@ -19,7 +19,7 @@ import skycube.wire.Session;
 
 /** Holds a hub's sessions with the sites and with the other hub, and says who is connected. */
 public final class Connections {
-    /** Each change of the catalog costs a message to every site. So while the other hub can confirm them, changes gather this long for each. */
+    /** Each change of the catalog costs a message to every site. So while the other hub runs, changes gather this long for each site. */
     private static final long NEWS_GAP_MILLIS_PER_SITE = 3;
 
     /** Up to so many sites hear of each change at once. */
@@ -33,7 +33,6 @@ public final class Connections {
 
     private long requests;
     private long newsAt = Now.LONG_AGO;
-    private Catalog toldToSites = Catalog.EMPTY;
 
     Connections(HubDependencies parts) {
         self = parts.name();
@@ -62,6 +61,11 @@ public final class Connections {
 
     public Stream<String> sitesInReach(Now now) {
         return siteSessions().stream().filter(one -> one.isInReach(now)).map(SiteSession::site);
+    }
+
+    /** Whether the site is heard on a connection of this hub's own. */
+    boolean isInReach(String site, Now now) {
+        return sessionsOf(site).stream().anyMatch(session -> session.isInReach(now));
     }
 
     /** Whether some site says that it is connected to the other hub. */
@@ -126,16 +130,16 @@ public final class Connections {
         }
     }
 
-    void hangUpOnAll(Now now) {
+    public void hangUpOnAll(Now now) {
         byConnection.keySet().forEach(Connection::close);
         byConnection.clear();
         bySite.clear();
         peer.hangUp(now);
     }
 
-    /** Whether that entry is among the changes that are still gathering, and have not been offered to the sites. */
-    boolean isHeldBack(Catalog.Entry entry) {
-        return !toldToSites.has(entry);
+    /** Ends the gathering of the catalog's changes for this turn, since a client waits for the sites to store one. */
+    public void offerNewsAtOnce() {
+        newsAt = Now.LONG_AGO;
     }
 
     /** Offers each session the catalog's news, and sends the pulses that are due. */
@@ -143,7 +147,6 @@ public final class Connections {
         boolean tellsSites =
                 !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
         newsAt = tellsSites ? now.elapsed() : newsAt;
-        toldToSites = tellsSites ? catalog : toldToSites;
         var encoder = new CatalogPieceEncoder();
         sessions().forEach(session -> {
             session.offer(catalog, tellsSites || session == peer.session(), encoder, now);

@@ -22,6 +22,7 @@ public final class LinkComponents implements LinkState {
     private final FrameIntake intake;
     private final FlowController flowController;
     private final MessageRouter router;
+    private final CatalogSyncs syncs;
     private final VoterLinks voters;
     private final TailRoutes tails;
     private final LogWitnessCoordinator witnesses;
@@ -34,14 +35,15 @@ public final class LinkComponents implements LinkState {
         var admission = new SiteAdmission(parts, sites);
         catalogs = new CatalogExchange(parts, connections, sites, admission, workerPool);
         membership = new Membership(parts, sites, connections, catalogs, start);
-        voters = new VoterLinks(connections, sites);
+        syncs = new CatalogSyncs(connections, sites);
+        voters = new VoterLinks(connections, sites, syncs);
         tails = new TailRoutes(connections, sites);
         witnesses = new LogWitnessCoordinator(
                 parts.store(), sites.logs(), sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
         flowController =
                 new FlowController(parts.capacity(), intake.pace(), windowStore.synced(), sites, connections, catalogs);
-        router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, admission);
+        router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, syncs, admission);
         lastHeard = new LastHeardStore(parts.store());
     }
 
@@ -76,6 +78,10 @@ public final class LinkComponents implements LinkState {
     @Override
     public TailRoutes tails() {
         return tails;
+    }
+
+    public CatalogSyncs syncs() {
+        return syncs;
     }
 
     public VoterLinks voters() {
@@ -152,6 +158,7 @@ public final class LinkComponents implements LinkState {
         lastHeard.save(sites.active(), now);
         membership.poll(now);
         witnesses.poll(now);
+        syncs.poll(now);
         boolean hasWholeCatalog = hasAllQueries(now) && !isFleetInDoubt;
         connections.hangUpOnLostSites(now);
         intake.renewals().poll(now);

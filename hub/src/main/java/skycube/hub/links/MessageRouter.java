@@ -45,6 +45,7 @@ final class MessageRouter {
     private final Membership membership;
     private final FrameIntake intake;
     private final VoterLinks voters;
+    private final CatalogSyncs syncs;
     private final SiteAdmission admission;
     private final LogThrottle hangUps = new LogThrottle();
 
@@ -56,6 +57,7 @@ final class MessageRouter {
             Membership membership,
             FrameIntake intake,
             VoterLinks voters,
+            CatalogSyncs syncs,
             SiteAdmission admission) {
         this.admission = admission;
         this.parts = parts;
@@ -65,6 +67,7 @@ final class MessageRouter {
         this.membership = membership;
         this.intake = intake;
         this.voters = voters;
+        this.syncs = syncs;
         peer = connections.peer();
     }
 
@@ -105,7 +108,7 @@ final class MessageRouter {
         if (session == null) {
             from.close();
         } else if (!isForSession(session, message, now) && !membership.takePeerMessage(message, now)) {
-            onPeerMessage(message, from.messageArrivedAt(), listener, now);
+            onPeerMessage(message, from.messageArrivedAt(), catalog, listener, now);
         }
     }
 
@@ -169,7 +172,7 @@ final class MessageRouter {
                 }
                 onTailMessage(new TailRoutes.Way(from.site(), from.session(), false), about, listener, now);
             }
-            case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply);
+            case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply, catalog, now);
             case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
             case OrderMessage.TooCostly(long view, Span window) ->
                 listener.onTooCostly(from.site(), new WindowId(view, window), now);
@@ -195,7 +198,8 @@ final class MessageRouter {
                 .ifPresent(reason -> session.send(new SessionMessage.Refused(reason), now));
     }
 
-    private void onPeerMessage(Message message, long arrivedAt, AnswerMessageListener listener, Now now) {
+    private void onPeerMessage(
+            Message message, long arrivedAt, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
             case PeerMessage.PresentSince since -> peer.uptimeExchange().onMessage(since);
             case PeerMessage.WindowsJudged judged ->
@@ -206,7 +210,10 @@ final class MessageRouter {
                 // The site hears of a refusal when it turns to this hub for want of acknowledgements.
                 var _ = intake.onFrame(site, frame, true, arrivedAt, now);
             }
-            case Relayed(String site, FleetMessage.FromVoter(var reply)) -> voters.onReply(site, reply);
+            case Relayed(String site, FleetMessage.FromVoter(var reply)) -> voters.onReply(site, reply, catalog, now);
+            case Relayed(String site, CatalogMessage.ChangesWanted(long request)) ->
+                syncs.onRelayWanted(site, request, catalog, now);
+            case Relayed(String site, CatalogMessage.ChangesSent(long request)) -> syncs.onRelayDone(site, request);
             case PeerMessage.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
             case Relayed(String site, TailMessage about) -> {
                 peer.onBulk(bulkBytesOf(about), arrivedAt);

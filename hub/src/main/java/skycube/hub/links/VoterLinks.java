@@ -1,32 +1,59 @@
 package skycube.hub.links;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import skycube.cube.Now;
+import skycube.wire.Catalog;
 import skycube.wire.FleetMessage;
 import skycube.wire.PeerMessage;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 
-/** Carries requests to the sites as voters, through the other hub if need be, and collects their replies. */
+/**
+ * Carries requests to the sites as voters, through the other hub if need be, and collects their replies.
+ *
+ * <p>A site's grant in a ballot is held back until this hub and that site have each stored what the other had when it came. So whoever
+ * changes the fleet has every acknowledged entry of the catalog, and leaves it with a quorum.
+ */
 public final class VoterLinks {
     /** @param site comes from the sender's certificate, at this hub or at the one that relayed the reply */
     public record Received<R extends VoteReply>(String site, R reply) {}
 
+    /** A ballot that still needs the vote asks for it again. */
+    private static final long HOLD_MILLIS = 30_000;
+
+    private record HeldVote(VoteReply.Vote vote, CatalogSync exchange, long cameAt) {}
+
     private final Connections connections;
+    private final CatalogSyncs syncs;
     private final SiteReceiverRegistry sites;
     private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
     private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
+    private final List<BiConsumer<String, VoteReply.Vote>> listeners = new ArrayList<>();
 
-    VoterLinks(Connections connections, SiteReceiverRegistry sites) {
+    /** By site, the id of the last fence or proposal that was sent to it. */
+    private final Map<String, Long> motions = new HashMap<>();
+
+    private final Map<String, HeldVote> held = new TreeMap<>();
+
+    VoterLinks(Connections connections, SiteReceiverRegistry sites, CatalogSyncs syncs) {
+        this.syncs = syncs;
         this.sites = sites;
         this.connections = connections;
     }
 
     /** The request or its reply may be lost, so the caller repeats it. */
     public void send(String site, VoteRequest request, Now now) {
+        if (request instanceof VoteRequest.Fence || request instanceof VoteRequest.Accept) {
+            motions.put(site, request.id());
+        }
         var message = new FleetMessage.ToVoter(request);
-        if (isInDirectReach(site, now)) {
+        if (connections.isInReach(site, now)) {
             connections.sendTo(site, message, now);
         } else {
             connections.peer().send(new PeerMessage.Relayed(site, message), now);
@@ -35,7 +62,7 @@ public final class VoterLinks {
 
     /** Whether the site is heard, directly or through the other hub. */
     public boolean isInReach(String site, Now now) {
-        return isInDirectReach(site, now)
+        return connections.isInReach(site, now)
                 || (connections.peer().isUp()
                         && sites.find(site)
                                 .filter(receiver -> receiver.isRelayed() && receiver.isSpeaking(now))
@@ -63,16 +90,37 @@ public final class VoterLinks {
         return drain(aboutLogs);
     }
 
-    void onReply(String site, VoteReply reply) {
-        if (reply instanceof VoteReply.Vote vote) {
-            votes.add(new Received<>(site, vote));
-        } else {
+    /** The listener gets each vote that {@link #takeVotes} will return. */
+    public void listenToVotes(BiConsumer<String, VoteReply.Vote> listener) {
+        listeners.add(listener);
+    }
+
+    /** @param catalog this hub's, as it is on disk */
+    void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
+        if (!(reply instanceof VoteReply.Vote vote)) {
             aboutLogs.add(new Received<>(site, reply));
+        } else if (vote.verdict() != VoteReply.Verdict.GRANTED || !Objects.equals(motions.get(site), vote.id())) {
+            passOn(site, vote);
+        } else if (!(held.get(site) instanceof HeldVote earlier && earlier.vote.id() == vote.id())) {
+            held.put(site, new HeldVote(vote, syncs.exchange(site, catalog), now.elapsed()));
         }
     }
 
-    private boolean isInDirectReach(String site, Now now) {
-        return connections.sessionsOf(site).stream().anyMatch(session -> session.isInReach(now));
+    /** Call it when the entries that have arrived are stored. */
+    public void releaseHeldVotes(Now now) {
+        held.entrySet().removeIf(site -> {
+            HeldVote one = site.getValue();
+            boolean isReleased = one.exchange.isDone(now);
+            if (isReleased) {
+                passOn(site.getKey(), one.vote);
+            }
+            return isReleased || now.since(one.cameAt) > HOLD_MILLIS;
+        });
+    }
+
+    private void passOn(String site, VoteReply.Vote vote) {
+        votes.add(new Received<>(site, vote));
+        listeners.forEach(listener -> listener.accept(site, vote));
     }
 
     private static <T> List<T> drain(List<T> queue) {

@@ -10,10 +10,8 @@ public enum StoreTable {
     // The catalog.
     DEFINITIONS('q'),
     DELETED_IDS('Q'),
-    CATALOG_REPLIES('c'),
+    CATALOG_MEMBERSHIP('e'),
     NAMED_DELETIONS('d'),
-    DENIED_QUERIES('n'),
-    OWN_UPLOADS('l'),
     VETTED_SITES('V'),
 
     // The totals of windows that are not final, and how far each site has reported.
@@ -63,6 +61,9 @@ public enum StoreTable {
     DOUBTFUL_FINALS('D'),
 
     // These are of earlier releases. Only the first vote on such a release's fleet still uses some of them.
+    CATALOG_REPLIES('c'),
+    DENIED_QUERIES('n'),
+    OWN_UPLOADS('l'),
     COVERAGE('m'),
     NEWEST_FINAL('N'),
     FORGOTTEN_FINALS('G'),

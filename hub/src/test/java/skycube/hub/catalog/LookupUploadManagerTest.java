@@ -106,8 +106,7 @@ class LookupUploadManagerTest {
     }
 
     private void clear(boolean isInTouch) {
-        catalog = catalog.with(SignedEntry.unsigned(keeper.takeUnneeded(isInTouch, _ -> false, 100).stream()
-                .map(DeletedIds::of)
-                .toList()));
+        catalog = catalog.with(SignedEntry.unsigned(
+                keeper.takeUnneeded(isInTouch, 100).stream().map(DeletedIds::of).toList()));
     }
 }

@@ -23,9 +23,11 @@ import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** Puts one query, trying either hub until it is acknowledged, has it read at both, and perhaps deletes it. */
@@ -38,8 +40,10 @@ final class SimulatedQueryOwner {
         STANDING,
         DELETING,
         DELETED,
-        /** Nothing is promised of it. Either two disks were lost before any site had its last change, or the hubs that had it have all lost
-         * their disks without meeting in between, and all sites that have it are written off. */
+        /**
+         * Nothing is promised of it. Its last change {@linkplain #mayLoseEverySitesCopy may be lost at the sites}, and so it is. Besides,
+         * two disks were lost while no site had that change, or all hubs that had it have lost their disks without meeting in between.
+         */
         FORFEIT
     }
 
@@ -56,6 +60,11 @@ final class SimulatedQueryOwner {
     private long nextTryAt;
     private int tries;
     private int copiesLost;
+
+    /** The logs that had the last change when it was acknowledged, and whether those were a majority of three sites or more. */
+    private List<SimulatedLog> acknowledgingLogs = List.of();
+
+    private boolean wasAcknowledgedByMajority;
 
     /** For each hub that was seen to have the query, how many disks it had lost when it last had it, or met a hub that had. */
     private final Map<SimulatedHub, Integer> holders = new HashMap<>();
@@ -98,7 +107,8 @@ final class SimulatedQueryOwner {
 
     void onDiskLost() {
         if (definition != null
-                && world.sites().stream().noneMatch(site -> site.catalog().has(lastChange()))
+                && mayLoseEverySitesCopy()
+                && sitesWith(lastChange()).isEmpty()
                 && ++copiesLost > 1) {
             enter(Stage.FORFEIT);
         }
@@ -132,6 +142,7 @@ final class SimulatedQueryOwner {
             enter(Stage.FORFEIT);
         }
         requireLastChangeKept();
+        requireCopyAtASite();
         readers.forEach(CheckingAnswerReader::act);
         if (roamer != null) {
             roamer.act();
@@ -164,9 +175,10 @@ final class SimulatedQueryOwner {
         return holders.entrySet().stream().allMatch(held -> held.getKey().disksLost() > held.getValue());
     }
 
-    /** A query is promised to be on two machines, and not to outlast all that have it. A deletion is not excused in this way. */
+    /** A query that only one site had is not promised to outlast that site and both hubs. A deletion is not excused in this way. */
     private boolean hasLostEveryCopy() {
         return stage == Stage.STANDING
+                && mayLoseEverySitesCopy()
                 && !holders.isEmpty()
                 && haveHoldersLostDisks()
                 && world.hubs().stream().allMatch(hub -> hub.serving().isPresent())
@@ -187,14 +199,52 @@ final class SimulatedQueryOwner {
                 stage);
     }
 
+    /** Whatever becomes of the hubs, and whichever sites are written off, a site that stays has each acknowledged change. */
+    private void requireCopyAtASite() {
+        if (definition != null && stage != Stage.FORFEIT && !mayLoseEverySitesCopy()) {
+            QueryDefinition change = stage == Stage.DELETED ? lastChange() : definition;
+            Promise.QUERIES_ARE_KEPT.require(
+                    !sitesWith(change).stream().allMatch(this::isWrittenOff),
+                    "%s is %s, but at no site that is not written off",
+                    name,
+                    stage);
+        }
+    }
+
+    /** Whether the fleet had too few sites for a majority, has none left, or a site that had the change has gone back to an old log. */
+    private boolean mayLoseEverySitesCopy() {
+        return !wasAcknowledgedByMajority
+                || simulation.judge().hasNoSiteLeft()
+                || !world.sites().stream().map(SimulatedSite::log).toList().containsAll(acknowledgingLogs);
+    }
+
+    private void requireQuorum(Fleet fleet) {
+        List<SimulatedSite> having = sitesWith(lastChange());
+        int voters = fleet.voters().size();
+        long votersHaving = having.stream()
+                .filter(site -> fleet.voters().contains(site.layout().name()))
+                .count();
+        acknowledgingLogs = having.stream().map(SimulatedSite::log).toList();
+        wasAcknowledgedByMajority = voters >= 3;
+        Promise.QUERIES_ARE_KEPT.require(
+                votersHaving >= (voters + 1) / 2,
+                "%s is %s, although only %d of %d sites have that change",
+                name,
+                stage,
+                votersHaving,
+                voters);
+    }
+
     private boolean isOnlyAtWrittenOffSites(QueryDefinition change) {
-        List<SimulatedSite> holders = world.sites().stream()
-                .filter(site -> site.catalog().has(change))
-                .toList();
-        return !holders.isEmpty()
-                && holders.stream()
-                        .allMatch(site ->
-                                simulation.judge().isWrittenOff(site.layout().name()));
+        return !sitesWith(change).isEmpty() && sitesWith(change).stream().allMatch(this::isWrittenOff);
+    }
+
+    private List<SimulatedSite> sitesWith(QueryDefinition change) {
+        return world.sites().stream().filter(site -> site.catalog().has(change)).toList();
+    }
+
+    private boolean isWrittenOff(SimulatedSite site) {
+        return simulation.judge().isWrittenOff(site.layout().name());
     }
 
     /** Each try to put has a name of its own, since two hubs that cannot talk may each take one and later rename it. */
@@ -206,16 +256,17 @@ final class SimulatedQueryOwner {
                 : hub.delete(definition.name(), OptionalLong.empty(), now);
         simulation.whenDone(reply, result -> {
             if (attempt == tries && stage != Stage.FORFEIT) {
-                onReply(result);
+                onReply(result, hub.fleet());
             }
         });
     }
 
-    private void onReply(Object reply) {
+    private void onReply(Object reply, Fleet fleet) {
         nextTryAt = world.timeline().now() + RETRY_MILLIS;
         if (reply instanceof RegistrationResult.Registered registered) {
             enter(Stage.STANDING);
             definition = registered.query().definition();
+            requireQuorum(fleet);
             noteHolders();
             requirePrompt(definition);
             var standing = new AcknowledgedQuery(
@@ -227,15 +278,15 @@ final class SimulatedQueryOwner {
             IntStream.range(0, 2).forEach(hub -> readers.add(new CheckingAnswerReader(standing, hub)));
             roamer = new HubSwitchingReader(standing);
             watched = standing;
-        } else if (reply == DeletionResult.DELETED) {
+        } else if (reply == DeletionResult.UNKNOWN && sitesWith(lastChange()).isEmpty()) {
+            Promise.QUERIES_ARE_KEPT.require(mayLoseEverySitesCopy(), "a DELETE finds no query named %s", name);
+            if (simulation.judge().hasNoSiteLeft() || isOnlyAtWrittenOffSites(requireNonNull(definition))) {
+                enter(Stage.DELETED); // It was lost with all its copies.
+            }
+        } else if (reply == DeletionResult.DELETED || reply == DeletionResult.UNKNOWN) {
+            // The name is unknown if an earlier try took effect without being confirmed.
             enter(Stage.DELETED);
-        } else if (reply == DeletionResult.UNKNOWN
-                && (simulation.judge().hasNoSiteLeft()
-                        || isOnlyAtWrittenOffSites(requireNonNull(definition))
-                        || world.sites().stream()
-                                .anyMatch(site -> site.catalog().has(lastChange())))) {
-            // It was lost with all its copies, or an earlier try took effect without being confirmed.
-            enter(Stage.DELETED);
+            requireQuorum(fleet);
         }
     }
 

@@ -138,10 +138,10 @@ class CatalogBoundsTest {
 
     @Test
     void aDisplacedQueryKeepsItsNameHoweverManyAreDeletedLater() {
-        hubs.cutOff(WEST);
+        hubs.cutOff(EAST);
         hubs.put(EAST, "q", COUNT);
         hubs.put(WEST, "q", COUNT + " WHERE status = 500");
-        hubs.reconnect(WEST);
+        hubs.reconnect(EAST);
         delete(EAST, "q");
         List<String> displaced = names(EAST);
 
@@ -201,11 +201,10 @@ class CatalogBoundsTest {
 
     /** Adds and deletes a query of that name so many times, and waits until old tombstones are cleared away. */
     private void churn(String name, int times) {
-        for (int i = 0; i < times; i++) {
-            var _ = register(EAST, name, COUNT);
-            long id = hubs.hub(EAST).query(name).orElseThrow().definition().id();
-            var _ = hubs.hub(EAST).delete(name, OptionalLong.of(id), now(EAST));
-        }
+        hubs.putAndDelete(List.of(name));
+        hubs.putAndDelete(List.of(name));
+        hubs.putAndDelete(
+                IntStream.range(2, times).mapToObj(number -> name + number).toList());
         hubs.run(70);
     }
 

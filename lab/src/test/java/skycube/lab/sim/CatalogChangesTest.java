@@ -29,10 +29,10 @@ class CatalogChangesTest {
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
-    void aChangeOfALookupIsNotUndoneByAnEarlierOneThatOnlyAnAbsentSiteHas() {
+    void aChangeOfALookupIsNotUndoneByAnEarlierOneThatAnAbsentSiteBringsBack() {
         upload(EAST, "old", "first");
         upload(EAST, "prices", "first");
-        leaveEastWithS0();
+        leaveEastWithS0AndS1();
         upload(EAST, "new", "first");
         upload(EAST, "old", "");
         upload(EAST, "prices", "second");
@@ -45,34 +45,6 @@ class CatalogChangesTest {
         bringBackS0();
 
         assertThat(lookupsAt(EAST)).containsExactly("old first", "prices first").isEqualTo(lookupsAt(WEST));
-    }
-
-    @Test
-    void aVersionIsKeptWhileAnAbsentSiteMayHaveAQueryOverIt() {
-        upload(EAST, "customers", "first");
-        long first = uploadAt(EAST);
-        hubs.run(5);
-        hubs.machine(WEST).kill();
-        var reply = hubs.hub(EAST)
-                .register(requestOverLookup(EAST), hubs.machine(EAST).machine().now());
-        hubs.runWhile(() -> hubs.hub(EAST).definition("bill").isEmpty());
-        hubs.cut(EAST, "s1", "s2");
-        hubs.cut(WEST, "east", "s0");
-        hubs.run(20);
-        assertThat(reply.getNow(null)).isInstanceOf(RegistrationResult.Registered.class);
-        hubs.machine(WEST).start();
-        loseEastsDiskAndS0();
-        assertThat(hubs.hub(EAST).query("bill")).isEmpty();
-
-        upload(EAST, "customers", "second");
-        long second = uploadAt(EAST);
-        upload(EAST, "customers", "third");
-        hubs.run(CLEARING_SECONDS);
-
-        assertThat(hubs.hub(EAST).lookups().whole(second)).isEmpty();
-        bringBackS0();
-        assertThat(hubs.hub(EAST).query("bill")).isPresent();
-        assertThat(hubs.hub(EAST).lookups().whole(first)).isPresent();
     }
 
     @Test
@@ -89,57 +61,62 @@ class CatalogChangesTest {
     }
 
     @Test
-    void theHubThatTookALookupsLastUploadNeedsOneSiteForAQueryOverItAndTheOtherCannotReplaceItUnheard() {
+    void aVersionIsKeptForAQueryThatAHubHasLostWithItsDisk() {
+        upload(EAST, "customers", "first");
+        long first = uploadAt(EAST);
+        leaveEastWithS0AndS1();
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Registered.class);
+        loseEastsDiskAndS0();
+
+        upload(EAST, "customers", "second");
+        long second = uploadAt(EAST);
+        upload(EAST, "customers", "third");
+        hubs.run(CLEARING_SECONDS);
+
+        assertThat(hubs.hub(EAST).lookups().whole(second)).isEmpty();
+        assertThat(hubs.hub(EAST).query("bill")).isPresent();
+        assertThat(hubs.hub(EAST).lookups().whole(first)).isPresent();
+    }
+
+    @Test
+    void ofTwoHubsThatAreApartOnlyTheOneWithAQuorumChangesOrUsesALookup() {
         upload(EAST, "customers", "old");
-        hubs.run(5);
-        hubs.machine(EAST).kill();
-        hubs.machine(EAST).start();
         leaveEastWithS0();
 
-        assertThat(tryUpload(WEST, "customers", "west's")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
-        assertThat(tryUpload(WEST, "customers", "west's")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
-        assertThat(tryUpload(WEST, "customers", "")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
-        upload(EAST, "customers", "east's");
+        assertThat(tryUpload(EAST, "customers", "east's")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
+        assertThat(tryUpload(EAST, "customers", "")).isInstanceOf(LookupChangeResult.Unconfirmed.class);
+        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
+        upload(WEST, "customers", "west's");
+        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Registered.class);
+        hubs.reconnect(EAST);
+
+        assertThat(lookupsAt(EAST)).containsExactly("customers west's").isEqualTo(lookupsAt(WEST));
+    }
+
+    @Test
+    void aHubLearnsFromAQuorumThatTheOtherHasJustReplacedALookup() {
+        upload(EAST, "customers", "old");
+        leaveEastWithS0AndS1();
+        hubs.join("west", "s1");
+        hubs.run(10);
+        upload(WEST, "customers", "new");
+
+        assertThat(putOverLookup(EAST))
+                .as("the query over the old version")
+                .isInstanceOf(RegistrationResult.Unconfirmed.class);
+        assertThat(lookupsAt(EAST)).containsExactly("customers new");
         assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Registered.class);
     }
 
     @Test
-    void aHubLearnsFromAnyOneSiteThatTheOtherHasTakenALookupOver() {
+    void afterALostDiskAQueryGetsTheLatestVersionOfALookupWithoutTheAbsentSite() {
         upload(EAST, "customers", "old");
-        hubs.cutOff(EAST);
-        hubs.run(20);
-        upload(WEST, "customers", "new");
-        hubs.cut(WEST, "s0");
-        hubs.run(20);
-        upload(WEST, "customers", "newest");
-        hubs.join("east", "s0");
-
-        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
-        hubs.run(20);
-        assertThat(lookupsAt(EAST)).containsExactly("customers new");
-        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
-    }
-
-    @Test
-    void hubsThatAreApartBothTakeANewLookupButNeitherAddsAQueryOverIt() {
-        leaveEastWithS0();
-        upload(EAST, "customers", "east's");
-        upload(WEST, "customers", "west's");
-
-        assertThat(putOverLookup(EAST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
-        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
-    }
-
-    @Test
-    void afterALostDiskAQueryOverALookupNeedsTheAbsentSiteOrANewUpload() {
-        upload(EAST, "customers", "old");
-        leaveEastWithS0();
+        leaveEastWithS0AndS1();
         upload(EAST, "customers", "new");
         loseEastsDiskAndS0();
 
-        assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Unconfirmed.class);
-        upload(WEST, "customers", "old");
         assertThat(putOverLookup(WEST)).isInstanceOf(RegistrationResult.Registered.class);
+        assertThat(lookupsAt(WEST)).containsExactly("customers new");
     }
 
     @Test
@@ -180,9 +157,17 @@ class CatalogChangesTest {
         hubs.run(20);
     }
 
+    private void leaveEastWithS0AndS1() {
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s2");
+        hubs.cut(WEST, "s0", "s1");
+        hubs.run(20);
+    }
+
     private void loseEastsDiskAndS0() {
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
+        hubs.join("west", "s1");
         hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.run(30);
     }

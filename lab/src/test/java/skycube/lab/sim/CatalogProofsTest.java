@@ -183,8 +183,7 @@ class CatalogProofsTest {
         hubs.run(5);
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
-        hubs.run(20);
-        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
+        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(RegistrationResult.Unconfirmed.class);
         restartBoth(NEW_WITHOUT_FORMER, false);
         hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.join("east", "west", "s1", "s2");

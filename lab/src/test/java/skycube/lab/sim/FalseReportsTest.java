@@ -88,7 +88,6 @@ class FalseReportsTest {
 
     @Test
     void theGreatestCapLowersNoBound() {
-        hubs.put(EAST, "all", COUNT);
         long[] most = {Long.MAX_VALUE};
         liar.replaceReports(report -> {
             var withheld = new Report.Withheld(most, new long[] {1}, false, null);
@@ -96,6 +95,7 @@ class FalseReportsTest {
             return List.of(new Report(
                     report.view(), report.shape(), report.position(), List.of(), false, List.of(), List.of(status)));
         });
+        hubs.put(EAST, "all", COUNT); // One honest report would already have shown that the window is empty.
         hubs.runUntil(55);
 
         assertThat(hubs.answer(EAST, "all", 40)

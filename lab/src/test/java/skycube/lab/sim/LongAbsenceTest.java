@@ -160,7 +160,7 @@ class LongAbsenceTest implements TestHooks {
     void recordsStayWhileAQueryMayBeKnownOnlyBeyondAPartition() {
         putPercentile(east, "median");
         run(1);
-        cut(List.of("s2", "west"), List.of("s0", "s1", "east"));
+        cut(List.of("s1", "s2", "west"), List.of("s0", "east"));
         run(1);
         putTopList(west, "unknown-to-s0");
         run(15);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
-import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.SimulatedHubStore;
@@ -75,40 +74,6 @@ class OpenBugsTest {
         AnswerReply next = hubs.call(EAST, (hub, now) -> hub.answer("q", TwoHubs.at(25), shown.revision(), now));
 
         assertThat(next).as("the reply to after").isInstanceOf(AnswerReply.Found.class);
-    }
-
-    @Test
-    @KnownBug(value = "both machines that had the query are gone", failsWith = "the acknowledged query")
-    void aNewQueryOutlastsTheHubAndTheSiteThatHadIt() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        hubs.cut(EAST, "west", "s0", "s2");
-        hubs.cut(TwoHubs.WEST, "s1");
-        hubs.run(10);
-        assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
-
-        hubs.stopSite(1);
-        hubs.restartOn(EAST, new SimulatedHubStore());
-        hubs.reconnect(EAST);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(20), now));
-
-        assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
-    }
-
-    @Test
-    @KnownBug(value = "all three machines that had the query are gone", failsWith = "the acknowledged query")
-    void andBothHubsIfTheyLoseTheirDisksTogether() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
-        List.of("s0", "s2").forEach(site -> hubs.separate(site, "east", "west"));
-        assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(RegistrationResult.Registered.class);
-        hubs.run(5);
-
-        hubs.stopSite(1);
-        List.of(EAST, TwoHubs.WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
-        hubs.reconnect(EAST);
-        hubs.reconnect(TwoHubs.WEST);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", TwoHubs.at(20), now));
-
-        assertThat(hubs.hub(EAST).query("q")).as("the acknowledged query").isPresent();
     }
 
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */

@@ -116,7 +116,6 @@ class SiteStatusTest implements TestHooks {
         var world = new World(layout, 64 << 20, new SplittableRandom(1), TestHooks.UNTOUCHED);
         world.timeline().runFor(5_000);
         world.sites().forEach(site -> site.nodes().forEach(SimulatedNode::kill));
-        world.timeline().runFor(20_000);
         SimulatedHub east = world.hubs().getFirst();
         Hub hub = east.serving().orElseThrow();
         for (int query = 0; query < size; query++) {
@@ -124,7 +123,7 @@ class SiteStatusTest implements TestHooks {
             var request = new QueryRequest("q" + query, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
             var _ = hub.register(request, east.machine().now());
         }
-        world.timeline().runFor(20_000);
+        world.timeline().runFor(40_000);
 
         HubStatus status = hub.status(east.machine().now());
         assertThat(status.sites()).hasSize(size).allSatisfy(site -> {

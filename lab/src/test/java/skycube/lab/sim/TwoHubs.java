@@ -11,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.DeletionResult;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
@@ -225,6 +227,51 @@ final class TwoHubs {
     RegistrationResult put(int hub, String name, String sql) {
         var request = new QueryRequest(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         return call(hub, (it, now) -> it.register(request, now));
+    }
+
+    /** Adds a query under each name at east, all at once, and then deletes them all. */
+    void putAndDelete(List<String> names) {
+        call(
+                EAST,
+                (hub, now) -> allOf(names.stream()
+                        .map(name ->
+                                new QueryRequest(name, COUNT, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test"))
+                        .map(request -> hub.register(request, now))));
+        call(
+                EAST,
+                (hub, now) -> allOf(names.stream()
+                        .map(name -> hub.delete(
+                                name,
+                                OptionalLong.of(
+                                        hub.definition(name).orElseThrow().id()),
+                                now))));
+    }
+
+    private static CompletableFuture<Void> allOf(Stream<CompletableFuture<?>> replies) {
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Cuts the hub's links to those nodes once it has made the change, and before they have it. Returns the reply. */
+    <T> T interrupt(
+            int hub, BiFunction<Hub, Now, CompletableFuture<T>> change, BooleanSupplier isMade, String... others) {
+        CompletableFuture<T> reply =
+                change.apply(hub(hub), machine(hub).machine().now());
+        for (int millis = 0; millis < 10_000 && !isMade.getAsBoolean(); millis++) {
+            world.timeline().runFor(1);
+        }
+        cut(hub, others);
+        return call(hub, (_, _) -> reply);
+    }
+
+    /** Interrupts the deletion of that query at east, which must be answered with 503. */
+    void interruptDeletion(String name, String... others) {
+        var id = OptionalLong.of(hub(EAST).definition(name).orElseThrow().id());
+        assertThat(this.<DeletionResult>interrupt(
+                        EAST,
+                        (hub, now) -> hub.delete(name, id, now),
+                        () -> hub(EAST).definition(name).isEmpty(),
+                        others))
+                .isEqualTo(DeletionResult.UNCONFIRMED);
     }
 
     void cutOff(int hub) {

@@ -141,16 +141,16 @@ class WrongClocksTest {
         stop(sites);
         restartEast(offMillis);
 
-        assertANewQueryBeginsNow(EAST, "new");
+        assertTheHubsTimeIsRight(EAST);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {YEAR, 10 * MINUTE, -YEAR})
-    void twoHubsThatHaveHeardNoSiteAndDisagreeBeginAQueryAtTheEarlierTimeThatHasNotPassed(long offMillis) {
+    void twoHubsThatHaveHeardNoSiteAndDisagreeGoByTheEarlierTimeThatHasNotPassed(long offMillis) {
         restartBothWithoutSites(offMillis);
 
-        assertANewQueryBeginsNow(WEST, "at-west");
-        assertANewQueryBeginsNow(EAST, "at-east");
+        assertTheHubsTimeIsRight(WEST);
+        assertTheHubsTimeIsRight(EAST);
     }
 
     @ParameterizedTest
@@ -174,7 +174,7 @@ class WrongClocksTest {
         }
 
         for (int second = 0; second < 20; second++) {
-            assertANewQueryBeginsNow(EAST, "new" + second);
+            assertTheHubsTimeIsRight(EAST);
             hubs.run(1);
         }
     }
@@ -253,6 +253,11 @@ class WrongClocksTest {
                         RegistrationResult.Registered.class,
                         added -> assertThat(added.query().definition().windows().first())
                                 .isBetween(before - 2_000, now() + 7_000));
+    }
+
+    /** That time dates a new query. Without a quorum of the sites, the hub takes none. */
+    private void assertTheHubsTimeIsRight(int hub) {
+        assertThat(hubs.hub(hub).time(hubs.machine(hub).machine().now())).isBetween(now() - 2_000, now() + 2_000);
     }
 
     private void assertTheFinalIsKept() {

@@ -10,7 +10,7 @@ public enum Promise {
     LEASES_HOLD_FINALS,
     /** Open answers show a silent producer, and all answers that are complete for a window give it the same mark. */
     SILENCE_IS_SHOWN,
-    /** An acknowledged query is known at both hubs in the end, and a deleted one at neither. */
+    /** A quorum of the sites has each acknowledged change. In the end both hubs know an acknowledged query, and neither a deleted one. */
     QUERIES_ARE_KEPT,
     /** While links have room, a plain listing is exact in open windows too. */
     LISTINGS_ARE_LIVE,
