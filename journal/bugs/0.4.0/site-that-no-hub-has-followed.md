@@ -30,8 +30,10 @@ The hubs may move the `since` of a site that has never reported. One that ran me
 
 **Fix.** A site with a `since` answers batches with 503 until a hub has followed its log. From then on that hub objects to a later `since`, and a hub takes no frames of a site whose postponement is undecided.
 
-**Cost.** Such a site needs a hub once before its first receipt, and once more after it has lost all three folders. Seals go on meanwhile, so a backlog is booked late unless its producer holds a lease.
-A site without a `since` is unaffected.
+**Cost.** Such a site needs a hub once before its first receipt, and once more after it has lost all three folders. A site without a `since` is unaffected.
+
+At first the site went on sealing while it refused. The simulator's operators then showed punctual records booked late, in 15 cases. So it now holds its seals after the first, as a site with full disks does.
+A site that is started only after its `since` therefore has its first finals up to 25 s later.
 
 **Tests.** `OwnAnswersAfterLossTest`, `FleetStandingCheckTest` and `SiteStandingTest.aNewSiteConfirmsNoRecordWhileItsSinceCanStillBeMovedLater`.
 The last replaces a test that expected the hubs to keep the old `since`, which they cannot know to do.

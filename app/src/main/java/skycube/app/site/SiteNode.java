@@ -141,6 +141,7 @@ final class SiteNode {
                 log::proposedRetirements,
                 log::append);
         service = new ServicePeriodCheck(firstSchema, this::member, log::sealedBefore, standing::append);
+        log.holdSealsWhile(standing::mayBePostponed);
         log.refuseBatchesBy(new OutdatedBatchRule(schema, service));
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);

@@ -74,6 +74,17 @@ class SiteStandingTest {
     }
 
     @Test
+    void theRecordsThatANewSiteHasPutOffAreNotLate() {
+        addN0(at(60));
+        hubs.separate("n0", "east", "west");
+        hubs.runUntil(120);
+        hubs.join("n0", "east", "west");
+        hubs.run(15);
+
+        assertThat(saveAtN0(at(60))).map(SiteLog.Receipt::late).contains(0);
+    }
+
+    @Test
     void aNewSiteThatConfirmsRecordsKeepsItsSinceAndGoesOnWhileItIsCutOff() {
         FleetSite added = addN0(at(200));
         hubs.run(20);

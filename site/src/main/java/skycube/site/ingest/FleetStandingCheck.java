@@ -39,13 +39,19 @@ public record FleetStandingCheck(
 
     /**
      * Whether the site has a {@code since} that the hubs may still move later. They take a site that has never reported for one that is not
-     * built yet, so no final would count what it had confirmed meanwhile.
+     * built yet, so no final would count what it had confirmed meanwhile. The site then saves nothing, and must seal nothing either, or
+     * its producers' backlogs would be late.
      */
     public static boolean mayBePostponed(ClusterLayout.Site inFile, Optional<Fleet> fleet, HubCheckResults hubChecks) {
-        long since = fleet.flatMap(known -> known.site(inFile.name()))
-                .map(FleetSite::since)
-                .orElse(inFile.since());
-        return since != Long.MIN_VALUE && !hubChecks.hasHeardAHub();
+        return !hubChecks.hasHeardAHub()
+                && fleet.flatMap(known -> known.site(inFile.name()))
+                                .map(FleetSite::since)
+                                .orElse(inFile.since())
+                        != Long.MIN_VALUE;
+    }
+
+    public boolean mayBePostponed() {
+        return mayBePostponed(inFile, fleet.get(), hubChecks.get());
     }
 
     private Optional<String> doubtAbout(Submission submission) {
@@ -57,7 +63,7 @@ public record FleetStandingCheck(
                     "the fleet has no site named %1$s, so no answer would count its records. Add it with `skycube apply site %1$s`"
                             .formatted(site));
         }
-        if (mayBePostponed(inFile, known, hubChecks.get())) {
+        if (mayBePostponed()) {
             return Optional.of("this site has a `since`, and no hub has followed its log yet, so it cannot tell whether"
                     + " answers would count these records. Keep them, and check the site's links to the hubs");
         }

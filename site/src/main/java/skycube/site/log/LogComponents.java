@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -64,6 +65,9 @@ final class LogComponents {
     final IncarnationCheck incarnationCheck;
     final RaftSupervisor supervisor;
     final Recovery recovery;
+
+    /** See {@link ReplicatedLog#holdSealsWhile}. */
+    volatile BooleanSupplier isRefusingBatches = () -> false;
 
     LogComponents(LogConfig config, LogEnvironment environment, PeerCall.Handler calls, Consumer<Tunnel> tunnels) {
         this.config = config;

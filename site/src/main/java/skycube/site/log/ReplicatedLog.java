@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -123,6 +124,11 @@ public final class ReplicatedLog implements SiteLog {
     /** While this node leads, such a batch gets {@link Refusal#OUTDATED}, whichever node has parsed it. */
     public void refuseBatchesBy(OutdatedBatchGuard.Rule rule) {
         parts.batchGuard.judgeBy(rule);
+    }
+
+    /** For a time in which batches are refused before they reach the log. A new log still gets its first seal, which the hubs need. */
+    public void holdSealsWhile(BooleanSupplier isRefusing) {
+        parts.isRefusingBatches = isRefusing;
     }
 
     /** As {@link #health}, but during an election it first waits a few seconds for its end. */

@@ -91,6 +91,7 @@ final class SealTicker {
         return areCommitsStuck
                         || parts.replica.isPuttingOffRecords()
                         || parts.restoreGuard.isPuttingOffRecords()
+                        || (parts.replica.summary().sealedBefore() > 0 && parts.isRefusingBatches.getAsBoolean())
                         || diskHealth.fullDisks().refusal().isPresent()
                 ? 0
                 : (int) parts.peers

@@ -114,10 +114,7 @@ public final class SimulatedSite {
 
     /** Empty if the site cannot save just now. */
     public Optional<SiteLog.Receipt> save(SiteLog.Submission submission) {
-        if (reign == null
-                || leader().isEmpty()
-                || FleetStandingCheck.mayBePostponed(
-                        layout, catalog().fleet(), log.state().hubCheckResults())) {
+        if (reign == null || leader().isEmpty() || mayBePostponed()) {
             return Optional.empty();
         }
         var outcome = commit(new Command.Save(submission, new byte[0]));
@@ -184,7 +181,8 @@ public final class SimulatedSite {
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
-        int savingPeers = log.state().isPuttingOffRecords() ? 0 : inTouch.size() - 1;
+        boolean isRefusing = log.state().isPuttingOffRecords() || (log.state().sealedBefore() > 0 && mayBePostponed());
+        int savingPeers = isRefusing ? 0 : inTouch.size() - 1;
         long before = reign.policy().poll(log.state().sealedBefore(), savingPeers, leader.siteTime());
         LeaseSummary leases = log.state().leaseSummary();
         if (savingPeers > 0 && leases.needsNote(world.timeline().now() - notedAt)) {
@@ -197,6 +195,11 @@ public final class SimulatedSite {
                     heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
             commit(new Command.Seal(before, expires ? Math.min(held.keepFrom(neededFrom), before) : 0, neededFrom));
         }
+    }
+
+    private boolean mayBePostponed() {
+        return FleetStandingCheck.mayBePostponed(
+                layout, catalog().fleet(), log.state().hubCheckResults());
     }
 
     private void noteChecksOfLog(SimulatedNode leader) {
