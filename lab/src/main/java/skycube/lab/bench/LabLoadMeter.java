@@ -16,11 +16,19 @@ final class LabLoadMeter {
         long cpuBefore = cpuMillis();
         long pausedBefore = pausedMillis();
         Wait.until(span.end());
-        return "The lab took %.1f of its %d cores, and stood still for its collector %.1f%% of the time.%n"
+        return "The lab took %.1f of its %d cores and %.0f GB of old heap, and stood still for its collector %.1f%% of the time.%n"
                 .formatted(
                         (double) (cpuMillis() - cpuBefore) / span.length(),
                         cores,
+                        oldHeapBytes() / 1e9,
                         100.0 * (pausedMillis() - pausedBefore) / span.length());
+    }
+
+    private static long oldHeapBytes() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().contains("Old"))
+                .mapToLong(pool -> pool.getUsage().getUsed())
+                .sum();
     }
 
     private static long cpuMillis() {
@@ -33,7 +41,6 @@ final class LabLoadMeter {
 
     private static long pausedMillis() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
     }
