@@ -94,7 +94,7 @@ final class HistoryGeneratingCluster implements AutoCloseable {
             }
             site.turn(next);
         });
-        Stream<Runnable> hubTurns = hubs.stream().map(hub -> () -> hub.turn(next));
+        Stream<Runnable> hubTurns = hubs.stream().map(hub -> () -> hub.turn(now, next));
         Stream.concat(siteTurns, hubTurns).toList().parallelStream().forEach(Runnable::run);
         now = next;
     }

@@ -25,6 +25,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
 import skycube.lab.traffic.Query;
 import skycube.wire.FrameCodec;
+import skycube.wire.FreshnessBudget;
 
 /** A hub that runs through the past on the store in its data folder. */
 final class HistoryGeneratingHub implements AutoCloseable {
@@ -58,7 +59,14 @@ final class HistoryGeneratingHub implements AutoCloseable {
                 start);
     }
 
-    void turn(Now now) {
+    /**
+     * A hub that found its wall clock far ahead at a turn would think that it had been paused, and would drop its links and the rounds
+     * that are under way. So it is shown the time between two turns in short steps.
+     */
+    void turn(Now last, Now now) {
+        for (long wall = last.wall(); wall < now.wall(); wall += FreshnessBudget.HUB_PAUSE_MILLIS) {
+            hub.noticePause(new Now(last.elapsed(), wall));
+        }
         endpoint.turn(hub, now);
     }
 

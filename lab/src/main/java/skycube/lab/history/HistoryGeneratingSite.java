@@ -27,6 +27,7 @@ import skycube.site.CatalogAndVoteLog;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
+import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.SegmentFolder;
@@ -177,8 +178,11 @@ final class HistoryGeneratingSite implements CatalogAndVoteLog {
         }
     }
 
+    /** As at a real leader, records stay until the roll-up has them and the hubs no longer need them. */
     void seal(long before) {
-        state.apply(new Command.Seal(before, Math.min(before, cube.rolledUpBefore())));
+        long neededFrom = Math.min(uplink.neededFrom(), before);
+        var held = new RollUpProgress(cube.rolledUpBefore(), cube.retainedBefore());
+        state.apply(new Command.Seal(before, Math.min(held.keepFrom(neededFrom), before), neededFrom));
     }
 
     void turn(Now now) {

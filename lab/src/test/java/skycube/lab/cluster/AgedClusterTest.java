@@ -17,6 +17,7 @@ import skycube.lab.client.Wait;
 import skycube.lab.history.GeneratedHistory;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
+import skycube.lab.traffic.QueryMixGenerator;
 import skycube.testing.UsesProcesses;
 
 /** Real nodes start on the folders that {@code bench --age} writes. */
@@ -40,7 +41,7 @@ class AgedClusterTest {
                 Duration.ofHours(4),
                 Duration.ofMinutes(1),
                 TrafficOptions.of(RATE, 100, 4),
-                List.of(new Query("all", SQL, 60)));
+                List.of(new Query("all", SQL, 60), QueryMixGenerator.LATENCY));
         blueprint.root().withObject("retention").put("records", Times.durationText(history.recordsMillis()));
         long early = history.beganMillis() + 10 * MINUTE;
 
@@ -54,6 +55,11 @@ class AgedClusterTest {
                             .as("%s at %s", answer, hub)
                             .isTrue();
                     assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(isFull ? 60 * RATE : LIGHT_PER_MINUTE);
+                    // A percentile is exact only after several rounds between the hub and the site.
+                    JsonNode percentiles = hub.read("/v1/queries/latency/windows/" + start);
+                    assertThat(percentiles.get("final").asBoolean())
+                            .as("%s at %s", percentiles, hub)
+                            .isTrue();
                 }
             }
             String lookBack = NodeHttpClient.JSON.writeValueAsString(
