@@ -1,5 +1,6 @@
 /*
- * Claims, a write-off of any set of sites, and the override. README.md says what is left out.
+ * Claims, and a write-off of any set of sites: by a quorum, by the override of one of two sites, or by refounding the cluster.
+ * README.md says what is left out.
  *
  * One window counts only site 0, which is the hardest case, since a hub then needs no other site's records. Its final is
  * either WITH_SITE or WITHOUT_SITE. Each step is one message with its reply, and any step may be put off for ever.
@@ -51,6 +52,8 @@ byte stored[2];         /* its final */
 byte lives = 2;
 byte ballots;
 byte shown;
+byte overridden;        /* by the latest attempt; an operator does not go on to give up the other site */
+bit hasForgotten;       /* whether the last site has gone back to a snapshot */
 
 #define me _pid
 #define other (1 - _pid)
@@ -74,6 +77,8 @@ inline adopt(voter, next) {
     fi
 }
 
+inline forget(voter) { voter.version = 0; voter.promised = 0; voter.accepted = 0; voter.claimants = 0 }
+
 #ifdef NO_FENCE
 #define takesClaims(voter) (voter.version == 0)
 #else
@@ -95,13 +100,24 @@ inline accept(voter) { voter.promised = ballot; voter.accepted = ballot }
 #define heeds(voter) (voter.version == 0 && ballot >= voter.promised)
 
 /* Whether the sites that have said yes are enough. A hub that may have missed a version needs all that are to stay. */
-#ifdef NO_SURVIVOR
-#define hasSurvivor true
+#define hasAllThatStay ((yes | off) == ALL)
+#define isEnough (isOverride -> hasAllThatStay : count(yes) >= QUORUM && (isSure[me] || hasAllThatStay))
+
+/* Release 0.3 let the hubs vote in place of any sites. */
+#ifdef ANY_OVERRIDE
+#define mayOverride (off != ALL)
+#elif defined(BOTH_SIDES)
+#define mayOverride (SITES == 2 && count(off) == 1)
 #else
-#define hasSurvivor (yes != 0 || off == ALL)
+#define mayOverride (SITES == 2 && count(off | overridden) == 1)
 #endif
-#define isEnough ((isOverride -> count(yes | off) >= QUORUM && hasSurvivor : count(yes) >= QUORUM) \
-                  && (isSure[me] || (yes | off) == ALL))
+
+/* A refounded cluster cannot know of a change that only the sites and the hub which it gives up have heard of. */
+#ifdef AFTER_UNSEEN_CHANGE
+#define mayRefound true
+#else
+#define mayRefound (ballot == 1)
+#endif
 
 #ifdef HUBS_BEFORE_SITES
 #define mayAskHubs true
@@ -132,18 +148,18 @@ inline beginAttempt() {
     :: ballot == 1 && ((off >> 1) & ((off >> 1) + 1)) != 0 -> off = 1
     :: else
     fi;
-#if defined(SITES_RETURN) && !defined(ALL_SITES)
-    off = (off == ALL -> 1 : off);
-#endif
     if :: isAlone = 1 :: skip fi;       /* The attempt also removes the other hub. */
-#ifndef NO_OVERRIDE
-    if :: isOverride = 1 :: skip fi;
-    /* An override is safe only if what it gives up stays stopped, and what was given up before it too. */
-#ifndef SITES_RETURN
-    running = (isOverride || ATTEMPTS > 1 -> running & ~off : running);
+    if
+    :: skip
+    :: mayOverride -> isOverride = 1; overridden = off     /* All that it gives up runs on. */
+#ifdef REFOUND
+    :: mayRefound -> isOverride = 1;    /* What is given up lacks the new secrets, and so is as good as stopped. */
+#ifndef SAME_SECRETS
+       running = running & ~off;
+       isStopped[other] = isStopped[other] || isAlone
 #endif
-    isStopped[other] = isStopped[other] || (isAlone && (isOverride || ATTEMPTS > 1))
 #endif
+    fi
 }
 
 inline fenceHubs() {
@@ -180,7 +196,7 @@ inline propose() {
 inline reboot() {
     life[me] = 1 << lives; lives++;
     if
-    :: hub[me].version = 0; hub[me].promised = 0; hub[me].accepted = 0; hub[me].claimants = 0; stored[me] = 0
+    :: forget(hub[me]); stored[me] = 0
     :: skip
     fi;
 #ifndef TRUST_ANY_DISK
@@ -190,11 +206,13 @@ inline reboot() {
     endAttempt()
 }
 
+/* From four sites on, two quorums share two sites, so one that has forgotten its votes cannot hide a change. */
 #ifdef NO_WAIT
-#define hasHeardEnough (count(heard) >= QUORUM)
+#define isQuorumEnough true
 #else
-#define hasHeardEnough ((heard | mine.writtenOff) == ALL)
+#define isQuorumEnough (SITES - count(mine.writtenOff) >= 4)
 #endif
+#define hasHeardEnough ((heard | mine.writtenOff) == ALL || (isQuorumEnough && count(heard) >= CLAIM_QUORUM))
 #ifdef VOUCH_WHILE_FENCED
 #define peerVouches true
 #else
@@ -223,7 +241,7 @@ inline forgetWhatNoLongerMatters() {
         heard = (isSure[me] -> 0 : heard);
         for (j : 0 .. SITES - 1) {
             if
-            :: !has(running, j) -> site[j].version = 0; site[j].promised = 0; site[j].accepted = 0; site[j].claimants = 0
+            :: !has(running, j) -> forget(site[j])
             :: else
             fi
         }
@@ -271,6 +289,9 @@ active [2] proctype Hub() {
         :: phase != idle && (ballots < ATTEMPTS || hub[me].version > 0) -> endAttempt()
 
         :: lives < 2 + LOSSES -> reboot()
+#ifdef FORGETS
+        :: !hasForgotten -> hasForgotten = 1; forget(site[SITES - 1])
+#endif
         :: else
         fi;
         forgetWhatNoLongerMatters()

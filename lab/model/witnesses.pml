@@ -16,6 +16,8 @@
 
 #ifdef PLAIN_MAJORITY
 #define QUORUM (SITES / 2 + 1)
+#elif defined(EVERY_WITNESS)
+#define QUORUM SITES
 #else
 #define QUORUM (SITES < 4 -> SITES / 2 + 1 : (SITES + 1) / 2 + 1)
 #endif
