@@ -19,6 +19,7 @@
 - [SQL above the sites' dialect](decisions/outer-sql.md)
 - [The PostgreSQL port](decisions/postgres-port.md)
 - [Time in views](decisions/time-in-views.md)
+- [Translating PostgreSQL's SQL at the port](decisions/postgres-dialect.md)
 - [Values of a lookup turned null](decisions/try-corrupts-memory.md)
 - [What a parameter means](decisions/parameters.md)
 
@@ -83,6 +84,7 @@
 ### the fleet
 
 - [A model of the override, and why a rebooted hub still waits](decisions/votes-model.md)
+- [Only a quorum decides, and a lost quorum makes a new cluster](decisions/only-a-quorum-decides.md)
 - [Six witnesses for each site's log](decisions/log-witnesses.md)
 - [The sites record a claim before a hub shows a final](decisions/claims.md)
 
@@ -112,6 +114,7 @@
 - [Sliding windows from panes](decisions/sliding-panes.md)
 - [Sorting and searching an answer at the node](decisions/sorting-at-the-node.md)
 - [Sums beyond 2^63, and the last bit of avg](decisions/large-sums.md)
+- [The catalog goes by a quorum of the sites](decisions/catalog-quorum.md)
 - [The shares of a hub's heap, in one place](decisions/heap-shares.md)
 - [Three ways in which an answer was silently not the one asked for](decisions/silent-differences.md)
 - [Tokens with a condition on records](decisions/token-conditions.md)
@@ -655,6 +658,10 @@
 
 - [Kafka records were misread after retention had deleted their header](bugs/0.4.0/kafka-batch-ends-at-header.md)
 
+### SQL
+
+- [A lookup's row that looked empty had a null key](bugs/0.4.0/lookup-rows-that-look-empty.md)
+
 ### alerts
 
 - [A hub that is cut off can revive a page](bugs/0.4.0/cut-off-hub-revives-page.md)
@@ -665,6 +672,7 @@
 ### clients and tests
 
 - [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
+- [The dashboard charted false dips, and failed on old ranges](bugs/0.4.0/dashboard-shows-parts-of-steps.md)
 
 ### floods and overload
 

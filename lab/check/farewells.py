@@ -1,4 +1,4 @@
-"""The scenario that tries to make finals differ, change or vanish through an override and a hub's removal."""
+"""The scenario that tries to make finals differ, change or vanish through a write-off and a hub's removal."""
 
 from contextlib import ExitStack
 from copy import deepcopy
@@ -15,8 +15,8 @@ LOST = ("osa", "sao")
 
 
 def farewells(world):
-    """Two of four sites are lost while one hub alone has finals with them. One or both are written off by an override
-    that reaches back over those finals. A running hub is then removed behind a partition, and is added again."""
+    """Two of four sites are lost while one hub alone has finals with them. One returns, and the other is written off
+    from a time before those finals. A running hub is then removed behind a partition, and is added again."""
     world.begin(skewed(1.1), [], rate=150)
     ahead, behind = world.chance.sample(HUBS, 2)
     archive = Archive(world)
@@ -24,10 +24,10 @@ def farewells(world):
     for hub in HUBS:
         world.faults.back_up(hub)
     with ExitStack() as until_the_end:
-        given_up = LOST[:1 + world.record.seed % 2]
-        with ExitStack() as until_the_override:
-            outages = {site: until_the_end if site in given_up else until_the_override for site in LOST}
-            override(world, ahead, behind, outages, given_up)
+        given_up = LOST[:1]
+        with ExitStack() as until_the_write_off:
+            outages = {site: until_the_end if site in given_up else until_the_write_off for site in LOST}
+            lose_sites(world, ahead, behind, outages, given_up)
         for reply in write_off(world, behind, seconds=30):
             world.record.expect("written-off", reply.status == 200, reply.text)
         archive.require_finals(HUBS)
@@ -39,7 +39,7 @@ def farewells(world):
 farewells.more_sites = FOURTH_SITE
 
 
-def override(world, ahead, behind, outages, given_up):
+def lose_sites(world, ahead, behind, outages, given_up):
     record, faults = world.record, world.faults
     with faults.cut_between_hubs(), faults.cut_way("osa", behind):
         sleep(25)
@@ -49,7 +49,7 @@ def override(world, ahead, behind, outages, given_up):
             pass
     record.written_off.update(dict.fromkeys(given_up, record.began // 5000 * 5000 + 15_000))
     sleep(world.chance.uniform(0, 3))
-    write_off(world, behind, seconds=0)  # It may only be noted, until another is asked for or a voter returns.
+    write_off(world, behind, seconds=0)  # It lacks a quorum until the other site returns.
 
 
 def write_off(world, hub, seconds):

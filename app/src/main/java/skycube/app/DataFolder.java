@@ -41,9 +41,11 @@ public final class DataFolder implements AutoCloseable {
     private final Path path;
     private final FileChannel file;
 
+    private final FolderOwner owner;
     private OwnerLabel label;
 
-    private DataFolder(Path path, FileChannel file, OwnerLabel label) {
+    private DataFolder(Path path, FileChannel file, FolderOwner owner, OwnerLabel label) {
+        this.owner = owner;
         this.label = label;
         this.path = path;
         this.file = file;
@@ -59,19 +61,25 @@ public final class DataFolder implements AutoCloseable {
      * @throws CommandFailure if it is not; the folder is then unchanged
      */
     public static DataFolder lock(Path path, String owner, String advice) {
+        return lock(path, new FolderOwner(owner, List.of()), advice);
+    }
+
+    /** A folder that has one of the owner's former names is labelled with the present one. */
+    static DataFolder lock(Path path, FolderOwner owner, String advice) {
         return lock(path, owner, advice, FormatVersions.WRITTEN);
     }
 
     /** A new folder, or one of an older format, is labelled with the oldest that is written. Any other keeps its format. */
-    static DataFolder lock(Path path, String owner, String advice, FormatVersions written) {
-        var label = new OwnerLabel(written.oldest(), owner);
+    static DataFolder lock(Path path, FolderOwner owner, String advice, FormatVersions written) {
+        var label = new OwnerLabel(written.oldest(), owner.name());
         var readable = new FormatVersions(FormatVersions.FOLDER.oldest(), written.newest());
         try {
             Path folder = Files.createDirectories(path.toAbsolutePath());
             if (Files.notExists(folder.resolve(LABEL_FILE))) {
                 requireOwn(folder, labelsInNames(folder).toList(), owner, readable, advice);
             }
-            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE), label);
+            var data = new DataFolder(
+                    folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE), owner, label);
             try {
                 data.claim(readable, advice);
             } catch (CommandFailure | IOException e) {
@@ -93,6 +101,10 @@ public final class DataFolder implements AutoCloseable {
     private static Stream<OwnerLabel> labelsInNames(Path folder) throws IOException {
         return FileOperations.list(folder).stream()
                 .flatMap(entry -> OwnerLabel.fromFileName(entry.toFile().getName()).stream());
+    }
+
+    public FolderOwner owner() {
+        return owner;
     }
 
     public Path path() {
@@ -126,7 +138,7 @@ public final class DataFolder implements AutoCloseable {
         Optional<OwnerLabel> written = OwnerLabel.fromLine(new String(bytes.array(), 0, bytes.position(), UTF_8));
         List<OwnerLabel> named = labelsInNames(path).toList();
         List<OwnerLabel> found = Stream.concat(written.stream(), named.stream()).toList();
-        requireOwn(path, found, label.owner(), readable, advice);
+        requireOwn(path, found, owner, readable, advice);
         label = new OwnerLabel(
                 found.stream().map(OwnerLabel::version).reduce(label.version(), Math::max), label.owner());
         if (!written.equals(Optional.of(label)) || !named.equals(List.of(label))) {
@@ -171,7 +183,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private static void requireOwn(
-            Path folder, List<OwnerLabel> found, String owner, FormatVersions readable, String advice)
+            Path folder, List<OwnerLabel> found, FolderOwner owner, FormatVersions readable, String advice)
             throws IOException {
         for (OwnerLabel label : found) {
             if (!readable.contains(label.version())) {
@@ -186,9 +198,9 @@ public final class DataFolder implements AutoCloseable {
         }
         List<String> owners =
                 found.stream().map(OwnerLabel::owner).distinct().sorted().toList();
-        if (owners.isEmpty() ? holdsData(folder) : !owners.equals(List.of(owner))) {
+        if (owners.isEmpty() ? holdsData(folder) : !owners.stream().allMatch(owner::hasHadName)) {
             throw new CommandFailure(
-                    "%s %s. Nothing in it was changed. %s".formatted(folder, describe(owners, owner), advice));
+                    "%s %s. Nothing in it was changed. %s".formatted(folder, describe(owners, owner.name()), advice));
         }
     }
 

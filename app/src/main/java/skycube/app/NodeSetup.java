@@ -12,6 +12,7 @@ import skycube.app.http.Routes;
 import skycube.app.link.LinkLoop;
 import skycube.app.link.TlsDialer;
 import skycube.app.security.AuditLog;
+import skycube.app.security.ClusterId;
 import skycube.app.security.Identity;
 import skycube.app.security.NodeCredentials;
 import skycube.app.security.SecretsFolder;
@@ -36,7 +37,7 @@ public record NodeSetup(
         DataFolder data,
         @Nullable String bindHost) {
     private static final String FOLDER_ADVICE =
-            "If you have just replaced the secrets, keep the folder: make them again in"
+            "If the cluster was refounded, give this node the new secrets. If you have just replaced the secrets, keep the folder: make them again in"
                     + " an empty secrets folder with `skycube init --cluster ID`, giving the cluster that the folder names."
                     + " Otherwise start this node on its own folder or, while the other nodes are well, on an empty one";
 
@@ -49,8 +50,16 @@ public record NodeSetup(
                 .orElseThrow(() ->
                         new CommandFailure("the topology has no %s node named \"%s\"".formatted(role.word(), name)));
         var credentials = new NodeCredentials(new SecretsFolder(topology.secrets()), identity, topology.https());
-        var folder = DataFolder.lock(data, identity + " in cluster " + credentials.cluster(), FOLDER_ADVICE);
-        return new NodeSetup(topology, identity, credentials, folder, bindHost);
+        var owner = new FolderOwner(
+                ownerName(identity, credentials.cluster()),
+                credentials.history().formerClusters().stream()
+                        .map(former -> ownerName(identity, former))
+                        .toList());
+        return new NodeSetup(topology, identity, credentials, DataFolder.lock(data, owner, FOLDER_ADVICE), bindHost);
+    }
+
+    private static String ownerName(Identity identity, ClusterId cluster) {
+        return identity + " in cluster " + cluster;
     }
 
     public String name() {

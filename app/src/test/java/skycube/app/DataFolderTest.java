@@ -142,14 +142,16 @@ class DataFolderTest {
     @Test
     void theNextReleaseLeavesAFolderToThisOneUntilItsFormatIsConfirmed() throws IOException {
         var next = new FormatVersions(FormatVersions.FOLDER.newest(), FormatVersions.FOLDER.newest() + 1);
-        DataFolder.lock(folder, "hub east", "", next).close();
+        DataFolder.lock(folder, new FolderOwner("hub east", List.of()), "", next)
+                .close();
         DataFolder.lock(folder, "hub east").close();
 
-        try (var upgraded = DataFolder.lock(folder, "hub east", "", next)) {
+        try (var upgraded = DataFolder.lock(folder, new FolderOwner("hub east", List.of()), "", next)) {
             upgraded.raiseFormat(next.newest());
             upgraded.raiseFormat(next.oldest());
         }
-        DataFolder.lock(folder, "hub east", "", next).close();
+        DataFolder.lock(folder, new FolderOwner("hub east", List.of()), "", next)
+                .close();
 
         assertRefusedUnchanged("hub east", "a newer version of Skycube, in format " + next.newest());
     }

@@ -18,7 +18,10 @@ public enum Feature {
      * Both hubs acknowledge a change of the catalog only once a quorum of the sites has it. So a quorum is enough to learn of every such
      * change, a removed hub can drop what no quorum has, and each hub exchanges catalogs with a site when the other asks it to.
      */
-    CATALOG_BY_QUORUM(10);
+    CATALOG_BY_QUORUM(10),
+
+    /** No hub writes off one of three or more voters without a quorum, as release 0.3 could. So a quorum knows of every change of the fleet. */
+    NO_OVERRIDE_OF_A_QUORUM(10);
 
     private final int format;
 

@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.SortedMap;
 import skycube.wire.vote.FinalWindowClaims;
 
 /** The messages that decide who is in the fleet, and which windows may be final. {@link FleetMessageFormats} has their bytes. */
@@ -43,8 +44,15 @@ public sealed interface FleetMessage extends Message {
      * @param claimant see {@link FinalWindowClaims}
      * @param undecided the successors of that version to which both hubs have agreed
      * @param knowsRegions whether those include every one that can still give a site a new region
+     * @param refusedLogs by site, the loss that would let the sender follow the log that it refuses; its {@code agreedBy} is 0
      */
-    record HubState(long fleetDigest, boolean vouches, long claimant, List<Fleet> undecided, boolean knowsRegions)
+    record HubState(
+            long fleetDigest,
+            boolean vouches,
+            long claimant,
+            List<Fleet> undecided,
+            boolean knowsRegions,
+            SortedMap<String, FleetSite.DataLoss> refusedLogs)
             implements AboutFleet {}
 
     /** A hub that has no session with the other asks whether it was removed, on a connection that has no session either. */

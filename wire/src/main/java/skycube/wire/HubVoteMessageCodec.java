@@ -1,6 +1,8 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.TreeMap;
+import skycube.cube.CorruptException;
 import skycube.wire.FleetMessage.Consent;
 import skycube.wire.FleetMessage.HubState;
 import skycube.wire.vote.Proto;
@@ -34,6 +36,14 @@ public final class HubVoteMessageCodec {
                 .addAllUndecidedFleets(state.undecided().stream()
                         .map(fleet -> ControlMessageCodec.bytesOf(fleet::write))
                         .toList())
+                .addAllRefusedLogs(state.refusedLogs().entrySet().stream()
+                        .map(refused -> Proto.RefusedLog.newBuilder()
+                                .setSite(refused.getKey())
+                                .setFrom(refused.getValue().from())
+                                .setLog(ControlMessageCodec.bytesOf(
+                                        refused.getValue().log()::write))
+                                .build())
+                        .toList())
                 .build()
                 .toByteArray();
     }
@@ -44,6 +54,15 @@ public final class HubVoteMessageCodec {
                 .map(ControlMessageCodec::reader)
                 .map(FleetFormat::read)
                 .toList();
-        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided, in.getKnowsRegions());
+        var refused = new TreeMap<String, FleetSite.DataLoss>();
+        for (Proto.RefusedLog log : in.getRefusedLogsList()) {
+            LogHistory history = LogHistory.read(ControlMessageCodec.reader(log.getLog()));
+            if (history.epochs().isEmpty()) {
+                throw new CorruptException("expected an epoch in the log that the other hub refuses, found none");
+            }
+            refused.put(log.getSite(), new FleetSite.DataLoss(log.getFrom(), 0, history));
+        }
+        return new HubState(
+                in.getFleetDigest(), in.getVouches(), in.getClaimant(), undecided, in.getKnowsRegions(), refused);
     }
 }

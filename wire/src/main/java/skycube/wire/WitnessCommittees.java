@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 public final class WitnessCommittees {
     public static final int SIZE = 6;
 
-    /** A quorum of two would be both, and then the loss of one site would stop the other's finals. */
-    private static final int FEWEST_VOTERS = 3;
+    /** A site that goes back to an old log forgets what it has witnessed, so it is no use as its own only witness. */
+    private static final int FEWEST_VOTERS = 2;
 
     private final List<String> all;
     private final Map<String, List<String>> byRegion;

@@ -33,11 +33,12 @@ class WitnessCommitteesTest {
     }
 
     @Test
-    void aRetiredSiteHasWitnessesButTwoVotersAreTooFew() {
+    void aRetiredSiteHasWitnessesButOneVoterIsTooFew() {
         List<FleetSite> sites = sites(4, 1);
 
         assertThat(new WitnessCommittees(sites.subList(0, 3)).of(sites.get(3))).containsExactly("s0", "s1", "s2");
-        assertThat(new WitnessCommittees(sites.subList(0, 2)).of(sites.get(0))).isEmpty();
+        assertThat(new WitnessCommittees(sites.subList(0, 2)).of(sites.get(0))).containsExactly("s0", "s1");
+        assertThat(new WitnessCommittees(sites.subList(0, 1)).of(sites.get(0))).isEmpty();
     }
 
     private static List<FleetSite> sites(int count, int regions) {

@@ -41,7 +41,7 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
         if (losses.isEmpty()) {
             throw new CommandFailure(
                     CommandFailure.REFUSED,
-                    "this hub has seen no loss at " + site
+                    "no hub in reach has seen a loss at " + site
                             + ". Start the site's nodes, and ask a hub whose status calls it REFUSED");
         }
         JsonNode loss = losses.get(losses.size() - 1);

@@ -24,6 +24,7 @@ import skycube.app.link.BusyHubHeartbeat;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
+import skycube.cube.SharedMemoryFolder;
 import skycube.hub.Hub;
 import skycube.hub.model.HeapShare;
 import skycube.hub.model.HubCapacity;
@@ -52,6 +53,7 @@ record HubProcess(HttpServer http) {
         });
         var diskGuard = FullDiskGuard.of(node.data().path());
         SpillGcTrigger.start(node.data().path(), diskGuard::spareBytes);
+        SharedMemoryWriteMarker.inherit(SharedMemoryFolder.usual(), node.data().owner());
         Hub hub = recover(node, loop, diskGuard);
         applyOptions.accept(hub);
         var sql = OuterSqlComponents.of(new HubCaller(loop, hub, diskGuard));
@@ -119,7 +121,8 @@ record HubProcess(HttpServer http) {
                 HeapShare.WINDOW_TOTALS.ofThisProcess() / 2,
                 HubCapacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(node.isFromFirstRelease()),
-                wakingUp(loop, threadsNamed("decoder-")));
+                wakingUp(loop, threadsNamed("decoder-")),
+                node.credentials().history().givenUp());
     }
 
     /** The loop takes a turn after each task, instead of waiting for its next. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.DataFolder;
+import skycube.app.FolderOwner;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -44,8 +45,31 @@ final class SharedMemoryWriteMarker implements AutoCloseable {
     SharedMemoryWriteMarker(Path home, Path data) throws IOException {
         this.home = home;
         folder = data.toAbsolutePath().normalize().toString();
-        byte[] name = DataFolder.ownerOf(data).orElse(folder).getBytes(UTF_8);
-        file = home.resolve("hubs").resolve(UUID.nameUUIDFromBytes(name).toString());
+        file = fileOf(home, DataFolder.ownerOf(data).orElse(folder));
+    }
+
+    /**
+     * Lets the hub of a refounded cluster keep its hint. Without that, it could not tell which of the windows that waited for the lost
+     * sites have had a final, and they would all be 410.
+     */
+    static void inherit(Path home, FolderOwner owner) {
+        Path present = fileOf(home, owner.name());
+        try {
+            for (String name : owner.formerNames().reversed()) {
+                Path former = fileOf(home, name);
+                if (Files.exists(former) && Files.notExists(present)) {
+                    Files.move(former, present);
+                }
+                Files.deleteIfExists(former); // It must not vouch for an old copy once the present hint is gone.
+            }
+        } catch (IOException e) {
+            LOG.debug("The hub does without its hint from before the refounding: {}", e.toString());
+        }
+    }
+
+    private static Path fileOf(Path home, String owner) {
+        return home.resolve("hubs")
+                .resolve(UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)).toString());
     }
 
     Optional<byte[]> recall() {

@@ -67,8 +67,8 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup n
         if (status.waitingFor().isEmpty() && !status.knowsFleet()) {
             warnings.add(
                     "this hub may have missed a change of the fleet, so it makes no final answer, and may refuse open ones"
-                            + " that use `region`, until it has heard every site in service, or another hub that has kept its disk."
-                            + " Bring them back, or remove the lost hub and write off the lost sites");
+                            + " that use `region`, until it has heard enough sites, or another hub that has kept its disk."
+                            + " It needs every site if up to three vote, and otherwise a quorum. Bring them back, or remove the lost hub and write off the lost sites");
         }
         status.whyFinalsWait().ifPresent(warnings::add);
         return warnings;

@@ -4,10 +4,13 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
 import skycube.app.CommandFailure;
+import skycube.cube.Digest;
 
 /**
  * The id of a cluster: 16 hexadecimal digits, which are no secret. It is part of the authority's name, {@code
@@ -33,6 +36,16 @@ public record ClusterId(String text) {
 
     public static ClusterId random() {
         return new ClusterId(FOUNDED_SINCE_0_2 + HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
+    }
+
+    /**
+     * The id of the cluster that is refounded from this one without those sites and hubs. It keeps this one's defaults. It is not random,
+     * so that the folders of the survivors fit it however often its secrets are made.
+     */
+    ClusterId successorWithout(Set<String> names) {
+        String digits = HexFormat.of().toHexDigits(Digest.of(text + new TreeSet<>(names)));
+        return new ClusterId(
+                isFromFirstRelease() ? digits : FOUNDED_SINCE_0_2 + digits.substring(FOUNDED_SINCE_0_2.length()));
     }
 
     /** Whether release 0.1 founded the cluster. Such a cluster keeps that release's defaults for what it stores. */

@@ -65,6 +65,11 @@ public final class ClusterIdFile {
         return id;
     }
 
+    /** Records the id of a refounded cluster, whose hubs must check what those authorities have signed. */
+    void succeed(ClusterId id, FormerAuthorities former) {
+        write(new Content(id, topology.toString(), former));
+    }
+
     /** It knows of none if it is missing, damaged or of another cluster. */
     public FormerAuthorities authoritiesOf(ClusterId id) {
         return readIfOf(id).map(Content::authorities).orElse(FormerAuthorities.NONE);

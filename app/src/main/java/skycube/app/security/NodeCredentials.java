@@ -32,6 +32,12 @@ public final class NodeCredentials {
         this.secrets = secrets;
         trust = new ReloadingTrustStore(secrets.authorityCertificate());
         cluster = clusterOf(trust.current());
+        if (history().hasGivenUp(identity.member())) {
+            throw new CommandFailure(
+                    ("%s was given up when the cluster was refounded, and can never join it again. Add it under a new"
+                                    + " name, on empty folders")
+                            .formatted(identity.member()));
+        }
         String node = identity.node();
         nodeKeys = keys(secrets.credential(node), identity.subject());
         httpsKeys = https
@@ -41,6 +47,10 @@ public final class NodeCredentials {
 
     public ClusterId cluster() {
         return cluster;
+    }
+
+    public RefoundingHistory history() {
+        return trust.current().history();
     }
 
     /** For the link and log ports. */

@@ -80,7 +80,11 @@ public final class Provisioning {
 
     private void certify(Identity identity, FormerAuthorities former, Duration life, boolean renew) {
         String node = identity.node();
-        Instant issuedAt = TrustFile.read(secrets.authorityCertificate()).firstIssueAfter(node, now);
+        TrustFile trust = TrustFile.read(secrets.authorityCertificate());
+        if (trust.history().hasGivenUp(identity.member())) {
+            return; // A refounding is safe only as long as what it gave up cannot link.
+        }
+        Instant issuedAt = trust.firstIssueAfter(node, now);
         var hosts = new TreeSet<>(List.of(topology.httpOf(node).host(), "localhost", "127.0.0.1"));
         if (identity.role() == Identity.Role.HUB) {
             topology.hub(node).postgres().ifPresent(address -> hosts.add(address.host()));

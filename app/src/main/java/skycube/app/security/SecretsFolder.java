@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ import skycube.cube.FileOperations;
 
 /** The secrets folder. Whatever is written here is readable by its owner alone, and appears whole or not at all. */
 public record SecretsFolder(Path folder) {
+    private static final String NODES = "nodes";
+    private static final String HTTPS = "https";
+
     /** The {@link TrustFile}, which every node and HTTPS client needs. */
     public Path authorityCertificate() {
         return folder.resolve("ca.pem");
@@ -46,12 +50,17 @@ public record SecretsFolder(Path folder) {
     }
 
     public Path credential(String node) {
-        return folder.resolve("nodes").resolve(node + ".pem");
+        return folder.resolve(NODES).resolve(node + ".pem");
     }
 
     /** HTTPS needs host names in its certificate, which would only add bytes to a link's. */
     public Path httpsCredential(String node) {
-        return folder.resolve("https").resolve(node + ".pem");
+        return folder.resolve(HTTPS).resolve(node + ".pem");
+    }
+
+    /** The folders of all nodes' credentials. */
+    List<Path> credentialFolders() {
+        return List.of(folder.resolve(NODES), folder.resolve(HTTPS));
     }
 
     public Path ingestToken() {

@@ -30,9 +30,15 @@ import skycube.app.CommandFailure;
  * revoked fra-1 issued before 2027-01-08T18:40:00Z     at most one for each node
  * </pre>
  *
+ * The lines of the {@link RefoundingHistory} follow those.
+ *
  * @param revokedBefore by node. A time, unlike a serial number, also covers the earlier renewals that nobody has a list of.
  */
-public record TrustFile(int edition, List<X509Certificate> authorities, SortedMap<String, Instant> revokedBefore) {
+public record TrustFile(
+        int edition,
+        List<X509Certificate> authorities,
+        SortedMap<String, Instant> revokedBefore,
+        RefoundingHistory history) {
     private static final Pattern HEADER = Pattern.compile("skycube edition (\\d{1,9}), authorities (\\d{1,9})");
     private static final Pattern REVOCATION = Pattern.compile("revoked (\\S+) issued before (\\S+)");
     private static final Pattern NODE_NAME = Pattern.compile("CN=([^,]+)");
@@ -45,23 +51,27 @@ public record TrustFile(int edition, List<X509Certificate> authorities, SortedMa
         if (hasHeader && Integer.parseInt(header.group(2)) > authorities.size()) {
             throw damaged(file, "it is cut short");
         }
-        return new TrustFile(hasHeader ? Integer.parseInt(header.group(1)) : 0, authorities, revocationsIn(text, file));
+        return new TrustFile(
+                hasHeader ? Integer.parseInt(header.group(1)) : 0,
+                authorities,
+                revocationsIn(text, file),
+                historyIn(text, file));
     }
 
     String text() {
         var text = new StringBuilder("skycube edition %s, authorities %s\n".formatted(edition, authorities.size()));
         revokedBefore.forEach((node, time) -> text.append("revoked %s issued before %s\n".formatted(node, time)));
-        return text + authorities.stream().map(Credential::pem).collect(joining());
+        return text + history.text() + authorities.stream().map(Credential::pem).collect(joining());
     }
 
     TrustFile withAuthorities(List<X509Certificate> next) {
-        return new TrustFile(edition + 1, next, revokedBefore);
+        return new TrustFile(edition + 1, next, revokedBefore, history);
     }
 
     TrustFile revoking(String node, Instant issuedBefore) {
         var next = new TreeMap<>(revokedBefore);
         next.put(node, firstIssueAfter(node, issuedBefore));
-        return new TrustFile(edition + 1, authorities, next);
+        return new TrustFile(edition + 1, authorities, next, history);
     }
 
     /** The earliest time, from that one on, at which a certificate for the node can be issued without being revoked. */
@@ -140,6 +150,14 @@ public record TrustFile(int edition, List<X509Certificate> authorities, SortedMa
             }
         }
         return revocations;
+    }
+
+    private static RefoundingHistory historyIn(String text, Path file) {
+        try {
+            return RefoundingHistory.in(text);
+        } catch (IllegalArgumentException e) {
+            throw damaged(file, String.valueOf(e.getMessage()));
+        }
     }
 
     private static CommandFailure damaged(Path file, String reason) {

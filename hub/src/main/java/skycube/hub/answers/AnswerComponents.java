@@ -191,6 +191,11 @@ public final class AnswerComponents implements AnswerMessageListener {
         return links.peer().name().isPresent() && copies.recovery().isUnderWay();
     }
 
+    /** Whether the other hub may have made a final answer out of this one's sight. */
+    public boolean mayLackPeersFinals() {
+        return links.peer().name().isPresent() && !copies.recovery().hasCaughtUpWithPeer();
+    }
+
     /** Forgets which final answers the other hub has denied having. */
     private void askPeerAnew() {
         sharedPlans.pendingAnswers().forEach(PendingAnswer::onFleetChanged);

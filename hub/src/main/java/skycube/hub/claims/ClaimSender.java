@@ -133,12 +133,25 @@ public final class ClaimSender {
     /** A sentence for an operator, once claims have long gone unanswered. */
     public Optional<String> whyFinalsWait(Now now) {
         List<String> absent = links.outOfReach(fleet.voters(), now);
-        int needed = mayBeRemoved ? Quorum.of(voters.size()) : quorum();
-        return now.since(unblockedAt) < WARNING_MILLIS || voters.size() - absent.size() >= needed
+        boolean reachesQuorum = voters.size() - absent.size() >= quorum();
+        if (reachesQuorum && mayBeRemoved && !absent.isEmpty() && !Quorum.hasSlack(voters.size())) {
+            return Optional.of(
+                    ("this hub makes no final while it hears neither the other hub nor %s, since fewer than four sites vote."
+                                    + " Bring either back, or remove that hub if it is lost")
+                            .formatted(absent));
+        }
+        return reachesQuorum || now.since(unblockedAt) < WARNING_MILLIS
                 ? Optional.empty()
                 : Optional.of(("this hub makes no final until %d of the %d sites that vote have recorded it, and it"
-                                + " does not reach %s. Bring them back, or write them off")
-                        .formatted(needed, voters.size(), absent));
+                                + " does not reach %s. %s")
+                        .formatted(quorum(), voters.size(), absent, adviceWithoutQuorumOf(voters.size())));
+    }
+
+    /** What an operator can do when no quorum of so many voters is in reach. */
+    public static String adviceWithoutQuorumOf(int voters) {
+        return voters == 2
+                ? "Bring them back. Write off one that is lost for good, or run `skycube refound` if both are"
+                : "Bring them back. If too many are lost for good, run `skycube refound`";
     }
 
     /**

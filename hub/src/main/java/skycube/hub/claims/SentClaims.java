@@ -11,7 +11,7 @@ import skycube.wire.vote.FinalsFrontier;
 
 /**
  * Stores the number under which this hub {@linkplain FinalWindowClaims claims}, and every claim that it has sent to a
- * voter. If the voters that have its claims are written off, this copy replaces theirs.
+ * voter. If the voters that have its claims are written off unheard, this copy replaces theirs.
  *
  * <pre>
  * 'K'     claimant:8 claims

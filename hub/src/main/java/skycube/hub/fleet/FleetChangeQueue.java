@@ -6,10 +6,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import skycube.cube.Now;
+import skycube.hub.claims.ClaimSender;
 import skycube.hub.fleet.ChangeOutcome.Made;
 import skycube.hub.fleet.ChangeOutcome.Refused;
 import skycube.hub.fleet.ChangeOutcome.Unsettled;
 import skycube.hub.links.LinkComponents;
+import skycube.hub.model.HubDependencies;
+import skycube.hub.model.Refounding;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSettings;
 import skycube.wire.Session;
@@ -59,6 +62,7 @@ final class FleetChangeQueue {
         }
     }
 
+    private final String self;
     private final ActiveFleet active;
     private final LinkComponents links;
     private final OpenProposals open;
@@ -66,6 +70,7 @@ final class FleetChangeQueue {
     private final FleetProposer proposer;
     private final MissedChangeCheck check;
     private final VoterEligibilityPolicy eligibility;
+    private final Refounding refounding;
     private final List<Change> changes = new ArrayList<>();
     private long rolledAt = Now.LONG_AGO;
     private boolean isUpdatingVoters;
@@ -76,13 +81,16 @@ final class FleetChangeQueue {
             OpenProposals open,
             HubConsent consent,
             FleetProposer proposer,
-            MissedChangeCheck check) {
+            MissedChangeCheck check,
+            HubDependencies parts) {
         this.active = active;
         this.links = links;
         this.open = open;
         this.consent = consent;
         this.proposer = proposer;
         this.check = check;
+        self = parts.name();
+        refounding = parts.refounding();
         eligibility = new VoterEligibilityPolicy(links);
     }
 
@@ -118,6 +126,16 @@ final class FleetChangeQueue {
                                 links.voters().outOfReach(voters, now)));
     }
 
+    /** Whether too few voters are in reach for that version, whatever else is written off with it. */
+    boolean lacksQuorumFor(Fleet next, Now now) {
+        return !proposer.reachesQuorumFor(next, now);
+    }
+
+    /** Whether every change will write that site off, since the cluster was refounded without it. */
+    boolean isGivenUp(String site) {
+        return refounding.names().contains(site);
+    }
+
     /** Empty if no edit of the topology is waiting. */
     Optional<String> whyEditWaits() {
         return changes.stream()
@@ -143,16 +161,22 @@ final class FleetChangeQueue {
         }
     }
 
-    /** That also has the sites vote for the first time on the fleet of an earlier release. */
+    /** Asks for the changes that need no command: a refounding, other voters, and the first vote on the fleet of an earlier release. */
     private void updateVoters(Now now) {
         if (!isUpdatingVoters && now.since(rolledAt) >= ROLL_MILLIS) {
             rolledAt = now.elapsed();
-            if (!eligibility.update(active.get(), now).equals(active.get())) {
+            Edit edit = (fleet, agreedBy, time) -> eligibility.update(refounded(fleet, agreedBy), time);
+            if (!edit.apply(active.get(), 0, now).equals(active.get())) {
                 isUpdatingVoters = true;
-                var _ = askByCommand((fleet, _, time) -> eligibility.update(fleet, time), now)
-                        .thenRun(() -> isUpdatingVoters = false);
+                var _ = askByCommand(edit, now).thenRun(() -> isUpdatingVoters = false);
             }
         }
+    }
+
+    /** Only one hub proposes it. The other cannot end that vote, so its own proposal would keep displacing a slow one. */
+    private Fleet refounded(Fleet fleet, long agreedBy) {
+        Fleet next = refounding.applyTo(fleet, agreedBy);
+        return next.hubNames().indexOf(self) == 0 ? next : fleet;
     }
 
     private Optional<ChangeOutcome> advance(Change change, Now now) {
@@ -168,10 +192,12 @@ final class FleetChangeQueue {
         }
         long time = links.sites().latestTime(now);
         try {
-            Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
-            if (next.equals(fleet)) {
+            Fleet edited = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
+            if (edited.equals(fleet)) {
                 return confirmPresentFleet(change, time, now);
             }
+            // Until a refounding is in force, no version without it can be decided.
+            Fleet next = refounding.applyTo(edited, time + AGREEMENT_MILLIS);
             if (change.isProposed && consent.takeRejection().orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
             }
@@ -253,7 +279,11 @@ final class FleetChangeQueue {
         }
         return sitesLackedBy(next, now)
                 .or(() -> sitesLackedByLoss(next, now))
-                .map(reason -> reason + ". Bring them back, or write them off");
+                .map(reason -> reason + ". "
+                        + (lacksQuorumFor(next, now)
+                                ? ClaimSender.adviceWithoutQuorumOf(
+                                        fleet.voters().size())
+                                : "Bring them back, or write them off"));
     }
 
     private Optional<String> sitesLackedByLoss(Fleet next, Now now) {
@@ -273,8 +303,9 @@ final class FleetChangeQueue {
     private void propose(Fleet next, Change change, Now now) {
         Fleet fleet = active.get();
         long seconds = (links.sites().latestTime(now) - fleet.foundedAt()) / 1_000;
-        long version = Math.max(
-                fleet.version() + 1, check.sitesAwaitedUnder(fleet, now).isEmpty() ? 0 : seconds);
+        boolean mayLackVersions = refounding.isPendingIn(fleet)
+                || !check.sitesAwaitedUnder(fleet, now).isEmpty();
+        long version = Math.max(fleet.version() + 1, mayLackVersions ? seconds : 0);
         consent.propose(eligibility.update(next, now).succeeding(fleet, version), now);
         changes.forEach(each -> each.isProposed = each == change);
         change.mayHold = true;

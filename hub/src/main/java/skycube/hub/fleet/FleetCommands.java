@@ -27,6 +27,7 @@ public final class FleetCommands {
 
     private final ActiveFleet active;
     private final LinkComponents links;
+    private final FleetVoting voting;
     private final FleetChangeQueue changes;
     private final MissedChangeCheck check;
     private final Predicate<Now> isRemovalWaiting;
@@ -34,16 +35,12 @@ public final class FleetCommands {
     private final Set<String> acceptingLoss = new HashSet<>();
 
     /** @param isRemovalWaiting whether the removal of the other hub waits for absent sites to be written off */
-    FleetCommands(
-            ActiveFleet active,
-            LinkComponents links,
-            FleetChangeQueue changes,
-            MissedChangeCheck check,
-            Predicate<Now> isRemovalWaiting) {
+    FleetCommands(ActiveFleet active, LinkComponents links, FleetVoting voting, Predicate<Now> isRemovalWaiting) {
         this.active = active;
         this.links = links;
-        this.changes = changes;
-        this.check = check;
+        this.voting = voting;
+        changes = voting.changes();
+        check = voting.check();
         this.isRemovalWaiting = isRemovalWaiting;
     }
 
@@ -74,6 +71,7 @@ public final class FleetCommands {
         FleetChangeQueue.Edit edit = (fleet, agreedBy, time) -> {
             Fleet edited = fleet.with(writtenOff(siteOf(fleet, site), from, agreedBy));
             if (!edited.equals(fleet)
+                    && !changes.lacksQuorumFor(edited, time)
                     && (changes.sitesLackedBy(edited, time).isPresent() || isRemovalWaiting.test(time))) {
                 pendingWriteOffs.add(site, from, now);
             }
@@ -87,7 +85,7 @@ public final class FleetCommands {
         return pendingWriteOffs.of(sites, now).keySet();
     }
 
-    /** If too few sites are in reach to decide on that version, it also writes off the absent ones for which that was asked. */
+    /** If this hub lacks sites to decide on that version, it also writes off the absent ones for which that was asked. */
     Fleet withNeededWriteOffs(Fleet edited, long agreedBy, Now now) {
         if (edited.equals(active.get()) || changes.sitesLackedBy(edited, now).isEmpty()) {
             return edited;
@@ -117,7 +115,7 @@ public final class FleetCommands {
         return next;
     }
 
-    /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */
+    /** Lets the site go on with the history of its log that either hub now refuses. Without one, it changes nothing. */
     public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
         if (active.get().site(site).filter(this::couldHideNewLoss).isPresent()) {
             return CompletableFuture.completedFuture(new ChangeOutcome.Refused("this hub does not hear " + site
@@ -127,10 +125,8 @@ public final class FleetCommands {
         return changes.askByCommand(
                 (fleet, agreedBy, _) -> {
                     FleetSite present = siteOf(fleet, site);
-                    return links.sites()
-                            .get(site)
-                            .fork()
-                            .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
+                    return voting.lossToAccept(site, agreedBy)
+                            .map(loss -> fleet.with(present.with(loss)))
                             .orElse(fleet);
                 },
                 now);
@@ -139,7 +135,7 @@ public final class FleetCommands {
     /** A repeated request finds its loss accepted. An earlier loss must not pass for that while the site has yet to report. */
     private boolean couldHideNewLoss(FleetSite site) {
         return !site.losses().isEmpty()
-                && links.sites().get(site.name()).fork().isEmpty()
+                && voting.lossToAccept(site.name(), 0).isEmpty()
                 && !links.catalogs().hasCatalogOf(site.name());
     }
 

@@ -54,7 +54,7 @@ public final class FleetManager {
         removal = new RemovalCheck(links, answers);
         check = voting.check();
         changes = voting.changes();
-        commands = new FleetCommands(active, links, changes, check, this::isRemovalWaiting);
+        commands = new FleetCommands(active, links, voting, this::isRemovalWaiting);
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         edits = new TopologyFileEdits(last.orElse(file), file);
@@ -199,7 +199,9 @@ public final class FleetManager {
         }
         List<String> awaited = check.sitesAwaitedUnder(active.get(), now);
         Set<String> givenUp = hubToRemove().isPresent() ? commands.awaitingWriteOff(awaited, now) : Set.of();
-        return awaited.stream().filter(site -> !givenUp.contains(site)).toList();
+        return awaited.stream()
+                .filter(site -> !givenUp.contains(site) && !changes.isGivenUp(site))
+                .toList();
     }
 
     private Optional<String> hubToRemove() {

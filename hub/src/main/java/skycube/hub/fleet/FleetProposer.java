@@ -11,6 +11,7 @@ import skycube.cube.Now;
 import skycube.hub.fleet.OpenProposals.State;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.Refounding;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMotion;
 import skycube.wire.VoteReply;
@@ -41,6 +42,7 @@ final class FleetProposer {
     private final HubConsent consent;
     private final ClaimCarryOver claims;
     private final MissedChangeCheck check;
+    private final Refounding refounding;
     private Purpose purpose = new Purpose(0, State.NONE, List.of());
     private @Nullable PaxosRound attempt;
     /** The highest ballot that a voter is known to have promised under the present version. */
@@ -70,6 +72,7 @@ final class FleetProposer {
         this.consent = consent;
         this.claims = claims;
         this.check = check;
+        refounding = parts.refounding();
     }
 
     /** Whether the open proposals can be expected to end soon, with nothing more than the nodes that are in reach. */
@@ -86,6 +89,11 @@ final class FleetProposer {
     /** Whether enough voters are in reach for this hub to have that version decided. */
     boolean canDecide(Fleet next, Now now) {
         return isInReach(proposing(next), now);
+    }
+
+    /** Whether the voters in reach would be enough for that version, if this hub were sure to have missed no change. */
+    boolean reachesQuorumFor(Fleet next, Now now) {
+        return isInReach(Electorate.proposing(active.get(), next, true, refounding), now);
     }
 
     /** The absent voters without which the loss that this version accepts would cost windows their finals. */
@@ -193,11 +201,7 @@ final class FleetProposer {
     }
 
     private Electorate proposing(Fleet next) {
-        return Electorate.proposing(
-                active.get(),
-                next,
-                check.isSure(),
-                links.membership().diskLosses().atEitherHub());
+        return Electorate.proposing(active.get(), next, check.isSure(), refounding);
     }
 
     /**
@@ -211,7 +215,7 @@ final class FleetProposer {
         Fleet fleet = active.get();
         var lacking = new HashSet<>(claims.trusted(without));
         if (check.knowsRegions() && open.versions().stream().noneMatch(next::hasTermsOf)) {
-            lacking.addAll(electorate().overridden());
+            lacking.addAll(electorate().leaving());
         }
         return next.regionChanges() != fleet.regionChanges()
                 && lacking.size() >= Quorum.forClaims(fleet.voters().size());

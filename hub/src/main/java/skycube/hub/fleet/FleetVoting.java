@@ -2,6 +2,9 @@ package skycube.hub.fleet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.answers.AnswerComponents;
 import skycube.hub.claims.ClaimSender;
@@ -10,15 +13,18 @@ import skycube.hub.links.PeerAnnouncement;
 import skycube.hub.migration.LegacyFinalClaims;
 import skycube.hub.model.CatalogSigner;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.Refounding;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetMessage.HubState;
 import skycube.wire.FleetMotion;
+import skycube.wire.FleetSite;
 
 /** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
 public final class FleetVoting {
     private final ActiveFleet active;
     private final CatalogSigner signer;
+    private final Refounding refounding;
     private final LinkComponents links;
     private final AnswerComponents answers;
     private final ClaimSender claims;
@@ -40,6 +46,7 @@ public final class FleetVoting {
             ClaimSender claims) {
         this.active = active;
         signer = parts.signer();
+        refounding = parts.refounding();
         this.links = links;
         this.answers = answers;
         this.claims = claims;
@@ -50,7 +57,7 @@ public final class FleetVoting {
         var carried = new ClaimCarryOver(active, links, claims.sent(), earlier);
         consent = new HubConsent(parts.name(), active, links, answers, open, carried);
         proposer = new FleetProposer(parts, active, links, open, consent, carried, check);
-        changes = new FleetChangeQueue(active, links, open, consent, proposer, check);
+        changes = new FleetChangeQueue(active, links, open, consent, proposer, check, parts);
         announcement = new PeerAnnouncement<>(links.peer());
     }
 
@@ -84,10 +91,14 @@ public final class FleetVoting {
 
     /** A sentence for an operator, while a lack of votes keeps windows from becoming final. */
     public Optional<String> whyFinalsWait(Now now) {
+        if (refounding.isPendingIn(active.get())) {
+            return Optional.of(whatRefoundingAwaits(now));
+        }
         if (isInDoubt() && !isDeciding(now)) {
             return Optional.of(
                     ("this hub makes no final until a change of the fleet is decided, and too few are in reach for that."
-                                    + " Bring back the other hub and the sites %s. Remove that hub if it is lost, and write off a site that is")
+                                    + " Bring back the other hub and the sites %s. Remove that hub if it is lost, and write off a site that is."
+                                    + " If a quorum of the sites is lost for good, run `skycube refound`")
                             .formatted(links.voters().outOfReach(active.get().voters(), now)));
         }
         return claims.whyFinalsWait(now);
@@ -149,16 +160,62 @@ public final class FleetVoting {
             shownRegions.advanceTo(links.sites().latestTime(now));
         }
         claims.setMayBeRemoved(links.peer().name().isPresent() && !links.peer().isUp());
+        links.witnesses().setOtherHubUnheard(answers.mayLackPeersFinals());
         answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
         boolean vouches = !check.isSecondHand() && open.isEmpty();
         announcement.keepTold(
-                new HubState(active.digest(), vouches, claims.sent().claimant(), open.agreed(), check.knowsRegions()),
+                new HubState(
+                        active.digest(),
+                        vouches,
+                        claims.sent().claimant(),
+                        open.agreed(),
+                        check.knowsRegions(),
+                        refusedLogs()),
                 now);
     }
 
     /** Call it after the answers have had their turn, so that a finished window's claim leaves in the same one. */
     public void sendClaims(Now now) {
         claims.poll(check.isSure() && open.isEmpty(), now);
+    }
+
+    /** The loss that would let that site count again, if this hub or the other refuses its log. */
+    Optional<FleetSite.DataLoss> lossToAccept(String site, long agreedBy) {
+        return links.sites()
+                .get(site)
+                .fork()
+                .map(fork -> fork.asLoss(agreedBy))
+                .or(() -> peersState
+                        .filter(state -> state.fleetDigest() == active.digest())
+                        .map(state -> state.refusedLogs().get(site))
+                        .map(loss -> new FleetSite.DataLoss(loss.from(), agreedBy, loss.log())));
+    }
+
+    private SortedMap<String, FleetSite.DataLoss> refusedLogs() {
+        var losses = new TreeMap<String, FleetSite.DataLoss>();
+        links.sites()
+                .active()
+                .forEach(receiver -> receiver.fork()
+                        .ifPresent(fork -> losses.put(receiver.site().name(), fork.asLoss(0))));
+        return losses;
+    }
+
+    private String whatRefoundingAwaits(Now now) {
+        Fleet next = refounding.applyTo(active.get(), 0);
+        Stream<String> otherHub = links.peer().name().filter(_ -> !links.peer().isUp()).stream();
+        List<String> absent = Stream.of(
+                        otherHub,
+                        links.voters().outOfReach(next.voters(), now).stream(),
+                        check.sitesAwaitedUnder(next, now).stream())
+                .flatMap(names -> names)
+                .filter(name -> !refounding.names().contains(name))
+                .distinct()
+                .toList();
+        return "the cluster was refounded without " + refounding.names() + ", and "
+                + (absent.isEmpty()
+                        ? "the sites are voting on that"
+                        : "finals wait until " + absent
+                                + " run with the new secrets too. Start them, or run `skycube refound` again to give them up");
     }
 
     private void onMessage(FleetMessage.AboutFleet message, Now now) {

@@ -11,6 +11,7 @@ import skycube.hub.links.LinkComponents;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage.HubState;
 import skycube.wire.FleetSite;
@@ -20,12 +21,13 @@ import skycube.wire.vote.FinalWindowClaims;
 import skycube.wire.vote.Quorum;
 
 /**
- * Decides whether this hub may have missed an <em>override</em>: a change of the fleet that wrote off absent voters
- * without their votes. A quorum of the sites cannot rule that out, since those may be the very sites that were written
- * off. So a hub whose disk may be old must hear every site in service, or the other hub if that one vouches for the
- * fleet. Sites that only its topology file has count too, or an attacker could hand it a genuine old fleet in which no
- * other site is left to contradict. Each voter must also grant an empty claim, since it may have accepted an override
- * without hearing that it was decided.
+ * Decides whether this hub may have missed a change of the fleet. A hub whose disk may be old is sure again once the other hub vouches
+ * for the fleet, or once the sites have shown it their catalogs and the voters have granted an empty claim. The claim is needed
+ * because a voter may have accepted a change without hearing that it was decided.
+ *
+ * <p>From four voters on, a quorum is enough. With fewer it takes every site in service, since one site that has gone back to an old
+ * log would defeat a quorum. Sites that only the topology file has count too, or an attacker could hand the hub a genuine old fleet
+ * in which no other site is left to contradict.
  *
  * <pre>
  * 'U'     no value: the disk may be old, and its fleet is not yet confirmed
@@ -48,6 +50,7 @@ final class MissedChangeCheck {
     private final RandomGenerator random;
     private final LinkComponents links;
     private final Fleet file;
+    private final Set<String> givenUp;
     private final Set<String> sitesHeard = new HashSet<>();
     /** The voters that have granted the empty claim with that id, under the fleet with that digest. */
     private final Set<String> unfenced = new HashSet<>();
@@ -68,6 +71,7 @@ final class MissedChangeCheck {
         random = parts.random();
         this.links = links;
         file = parts.draft();
+        givenUp = parts.refounding().names();
         knowsRegions = store.isKnownCurrent() && !stored.isDraft();
         isSecondHand = store.get(KEY) != null;
         if (!knowsRegions && !stored.isDraft()) {
@@ -120,7 +124,7 @@ final class MissedChangeCheck {
         if (isSure()) {
             return;
         }
-        boolean hasHeardSites = hasHeardEverySite(active.get(), now);
+        boolean hasHeardSites = hasHeardEverySite(active.get(), now) || hasHeardQuorum(active.get(), now);
         boolean isVouchedForByPeer = peer.filter(HubState::vouches).isPresent();
         startedAt = Math.min(startedAt, now.elapsed());
         boolean mayAsk = knowsRegions
@@ -178,7 +182,22 @@ final class MissedChangeCheck {
                     .filter(site -> links.voters().isInReach(site, now))
                     .forEach(site -> links.voters().send(site, claim, now));
         }
-        return awaited.isEmpty();
+        return awaited.isEmpty()
+                || (isQuorumEnough(active.get())
+                        && unfenced.stream().filter(voters::contains).count() >= Quorum.of(voters.size()));
+    }
+
+    /** A hub that has founded the fleet itself asks for no claim, and so must hear every site. */
+    private boolean hasHeardQuorum(Fleet fleet, Now now) {
+        List<String> sites = sitesToHear(fleet, now).toList();
+        return isSecondHand
+                && isQuorumEnough(fleet)
+                && sites.stream().filter(sitesHeard::contains).count() >= Quorum.of(sites.size());
+    }
+
+    private static boolean isQuorumEnough(Fleet fleet) {
+        return Feature.NO_OVERRIDE_OF_A_QUORUM.isOnIn(fleet)
+                && Quorum.hasSlack(fleet.voters().size());
     }
 
     /** With no site in service, it takes the catalog of any other node, if there is another hub. */
@@ -198,8 +217,8 @@ final class MissedChangeCheck {
     private Stream<String> sitesToHear(Fleet fleet, Now now) {
         long time = links.sites().latestTime(now);
         Set<String> voters = Set.copyOf(fleet.voting().map(Fleet.Voting::voters).orElse(List.of()));
-        Stream<FleetSite> onlyInFile =
-                file.sites().stream().filter(site -> fleet.site(site.name()).isEmpty());
+        Stream<FleetSite> onlyInFile = file.sites().stream()
+                .filter(site -> fleet.site(site.name()).isEmpty() && !givenUp.contains(site.name()));
         return Stream.concat(fleet.sites().stream(), onlyInFile)
                 .filter(site -> site.isInServiceAt(time)
                         || (voters.contains(site.name()) && site.writeOff().isEmpty()))

@@ -163,10 +163,7 @@ final class PaxosRound {
 
     /** A voter that stays is waited for even if it is out of reach, since this hub may have only just started. */
     private boolean hasHeardEnough(Now now) {
-        boolean hasHeardAll = awaited(now).isEmpty()
-                && electorate.voters().stream()
-                        .allMatch(voter -> fenced.containsKey(voter)
-                                || electorate.overridden().contains(voter));
+        boolean hasHeardAll = awaited(now).isEmpty() && electorate.includeAllThatStay(fenced.keySet());
         return now.since(beganAt) >= PATIENCE_MILLIS || hasHeardAll || knowAllClaims.test(fenced);
     }
 

@@ -8,8 +8,9 @@ import java.util.function.Predicate;
 import skycube.cube.Now;
 
 /**
- * The write-offs that were lately asked for. A hub that lacks several sites may change the fleet only by writing off enough of
- * them at once. An operator asks for one site at a time, so the last request carries out the earlier ones too.
+ * The write-offs that were lately asked for, and that cannot be decided alone. A hub that may have missed a change needs every site
+ * that stays, and a write-off needs the other hub unless that is removed with it. An operator asks for one thing at a time, so
+ * the last request carries out the earlier ones too.
  */
 final class PendingWriteOffs {
     private static final Duration LIFE = Duration.ofMinutes(10);

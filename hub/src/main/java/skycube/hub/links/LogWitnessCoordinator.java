@@ -72,6 +72,7 @@ public final class LogWitnessCoordinator {
     /** By id, the oldest first. */
     private final Map<Long, Open> open = new LinkedHashMap<>();
 
+    private boolean isOtherHubUnheard = true;
     private long fleetDigest;
     private long nextId;
 
@@ -105,12 +106,22 @@ public final class LogWitnessCoordinator {
             if (site.log.soundThrough() < end) {
                 return false;
             }
-            if (site.committee.witnessedThrough() < end) {
+            if (!isWitnessed(site, end)) {
                 lacking.add(site);
             }
         }
         lacking.forEach(site -> wanted.merge(site.name, end, Math::max));
-        return lacking.isEmpty();
+        return lacking.stream().allMatch(site -> site.committee.reliableThrough(isOtherHubUnheard) >= end);
+    }
+
+    /** Until this holds, the log is offered to its witnesses, even if no final has to wait for them. */
+    private boolean isWitnessed(Site site, long end) {
+        return site.committee.witnessedThrough() >= end && site.committee.reliableThrough(isOtherHubUnheard) >= end;
+    }
+
+    /** Pass true while the fleet has another hub, until this one hears it and has copied its finals. */
+    public void setOtherHubUnheard(boolean isUnheard) {
+        isOtherHubUnheard = isUnheard;
     }
 
     void onFleet(Fleet fleet) {
@@ -169,14 +180,13 @@ public final class LogWitnessCoordinator {
                         offers.computeIfAbsent(witness, _ -> new TreeMap<>()).put(name, digestHistory),
                 now));
         offers.forEach((witness, digestHistories) -> offer(witness, digestHistories, now));
-        inquiry.poll(name -> requireNonNull(sites.get(name)).committee.members(), now);
+        inquiry.poll(name -> requireNonNull(sites.get(name)).committee.membersBehindEveryFinal(), now);
     }
 
-    private static boolean isSettled(Site site, long end) {
+    private boolean isSettled(Site site, long end) {
         return site.isWrittenOff
                 || site.log.partedAt().isPresent()
-                || (site.log.isChainChecked()
-                        && (site.committee.witnessedThrough() >= end || site.log.soundThrough() < end));
+                || (site.log.isChainChecked() && (isWitnessed(site, end) || site.log.soundThrough() < end));
     }
 
     private void pursue(Site site, long end, BiConsumer<String, SealDigestHistory> offer, Now now) {

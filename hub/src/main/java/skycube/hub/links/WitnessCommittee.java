@@ -38,8 +38,9 @@ final class WitnessCommittee {
         names.forEach(name -> witnesses.computeIfAbsent(name, _ -> new Witness()));
     }
 
-    Set<String> members() {
-        return Collections.unmodifiableSet(witnesses.keySet());
+    /** The witnesses of which a quorum has recorded whatever a final rests on. There are none in a committee of two. */
+    Set<String> membersBehindEveryFinal() {
+        return hasQuorumForEveryFinal() ? Collections.unmodifiableSet(witnesses.keySet()) : Set.of();
     }
 
     /** Whether that witness is known to have recorded the followed history up to that time. */
@@ -50,6 +51,25 @@ final class WitnessCommittee {
     /** A quorum of the witnesses has recorded the followed history up to this time. */
     long witnessedThrough() {
         return witnesses.isEmpty() ? Long.MAX_VALUE : witnessedThrough;
+    }
+
+    /**
+     * How far a final may rest on the followed history. A committee of two or three has no slack: if the site goes back to a snapshot,
+     * one witness that had missed the lost history would complete a quorum for the new one. The other hub then stands in for
+     * that slack, so without it every witness is needed. With it, one of two sites must not hold up the other's finals.
+     */
+    long reliableThrough(boolean isOtherHubUnheard) {
+        if (isOtherHubUnheard && !Quorum.hasSlack(witnesses.size())) {
+            return witnesses.values().stream()
+                    .mapToLong(witness -> witness.held.sealedBefore())
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+        }
+        return hasQuorumForEveryFinal() ? witnessedThrough : Long.MAX_VALUE;
+    }
+
+    private boolean hasQuorumForEveryFinal() {
+        return witnesses.size() > 2;
     }
 
     /** Makes the offers that are due, to the witnesses that lack that time. */
@@ -111,7 +131,7 @@ final class WitnessCommittee {
 
     /**
      * When the followed history parted from another, if so many witnesses hold that one that no quorum is left. One alone
-     * may have a stolen key, and must not get a site refused.
+     * may have a stolen key, so it gets a site refused only in a committee of two, where nobody else could.
      */
     OptionalLong partedAt() {
         List<Long> times = witnesses.values().stream()

@@ -29,8 +29,9 @@ public record HubDependencies(
         long memoryBytes,
         HubCapacity capacity,
         long finalsMillis,
-        Executor decoders) {
-    /** For a hub whose own thread decodes the frames. */
+        Executor decoders,
+        Refounding refounding) {
+    /** For a hub whose own thread decodes the frames, in a cluster that was never refounded. */
     public HubDependencies(
             ClusterLayout layout,
             String name,
@@ -55,7 +56,25 @@ public record HubDependencies(
                 memoryBytes,
                 capacity,
                 finalsMillis,
-                Runnable::run);
+                Runnable::run,
+                Refounding.NONE);
+    }
+
+    public HubDependencies with(Refounding next) {
+        return new HubDependencies(
+                layout,
+                name,
+                store,
+                signer,
+                dialer,
+                codec,
+                workers,
+                random,
+                memoryBytes,
+                capacity,
+                finalsMillis,
+                decoders,
+                next);
     }
 
     public Fleet draft() {

@@ -52,7 +52,7 @@ public record OperatorAction(Kind kind, int site, int hub, long at) {
         WRONG_CERTIFICATE,
         /** All nodes are stopped. The sites are started on empty folders, and the hubs on their old ones. */
         REBUILD_ALL_SITES,
-        /** Most sites but the first are lost together, and written off. That mostly takes an override. */
+        /** Most sites but the first are lost together, and written off. That mostly takes a refounding. */
         LOSE_SEVERAL_SITES,
         LOSE_ALL_SITES,
         /** A partition hides the hub and the site. While both run, the hub is removed and the site written off. */

@@ -77,6 +77,10 @@ final class ProcedureContext {
         outages.put(site, begin(Fault.Kind.KILL_SITE, site));
     }
 
+    boolean isStopped(Producer site) {
+        return outages.containsKey(site);
+    }
+
     void start(Producer site) {
         steps.note("starts %s", site.history().name());
         site.history().site().nodes().forEach(SimulatedNode::start);

@@ -16,7 +16,7 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
 final class QuorumScenarioGenerator {
     private static final int MOST_SITES = 7;
 
-    /** These write off a site that still runs, which is safe only while enough others stay to say so. */
+    /** These write off a site that still runs, which an operator does not do while most others are lost. */
     private static final Set<OperatorAction.Kind> WRITE_OFFS_OF_RUNNING_SITES =
             EnumSet.of(OperatorAction.Kind.WRITE_OFF_AT_BOTH_HUBS, OperatorAction.Kind.HIDE_HUB_AND_SITE);
 

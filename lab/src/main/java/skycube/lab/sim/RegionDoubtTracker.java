@@ -24,6 +24,9 @@ final class RegionDoubtTracker implements Network.Tap {
     /** Hubs that have heard each other for this long have the same fleet, and have asked the voters about its successor. */
     private static final long MEETING_MILLIS = 5_000;
 
+    /** Hubs that hear each other and enough voters for this long have ended any vote, even one that a hub had to take over. */
+    private static final long VOTE_MILLIS = 20_000;
+
     /** A site that is in reach speaks at least this often. */
     private static final long PULSE_MILLIS = 4_500;
 
@@ -33,9 +36,11 @@ final class RegionDoubtTracker implements Network.Tap {
         final long from;
         final long baseVersion;
         final long digest;
+        final long proposedAt;
         long undecidedAt;
 
-        ProposedRegion(FleetSite moved, long baseVersion, long digest) {
+        ProposedRegion(FleetSite moved, long baseVersion, long digest, long proposedAt) {
+            this.proposedAt = proposedAt;
             this.digest = digest;
             site = moved.name();
             from = moved.regionChanges().getLast().from();
@@ -49,6 +54,9 @@ final class RegionDoubtTracker implements Network.Tap {
     private long apartAt;
     private int lifeOfMeeting = -1;
     private long unconfirmedAt;
+    private long unableToVoteAt;
+    private long lackedAnyVoterAt;
+    private boolean mayNeedEveryVoter;
 
     RegionDoubtTracker(World world, SimulatedHub hub) {
         this.world = world;
@@ -84,7 +92,8 @@ final class RegionDoubtTracker implements Network.Tap {
     private void onProposal(Fleet base, Fleet next) {
         next.sites().stream()
                 .filter(site -> !base.site(site.name()).orElse(site).place().equals(site.place()))
-                .forEach(moved -> proposals.add(new ProposedRegion(moved, base.version(), next.digest())));
+                .forEach(moved -> proposals.add(new ProposedRegion(
+                        moved, base.version(), next.digest(), world.timeline().now())));
     }
 
     private void look() {
@@ -99,21 +108,42 @@ final class RegionDoubtTracker implements Network.Tap {
         if (!hub.disk().isKnownCurrent() && lifeOfMeeting != hub.machine().life()) {
             unconfirmedAt = now;
         }
+        lookForAbilityToVote(now);
         long version = hub.fleet().map(Fleet::version).orElse(Long.MAX_VALUE);
         proposals.stream()
                 .filter(proposal -> version <= proposal.baseVersion)
+                .filter(proposal -> now - Math.max(unableToVoteAt, proposal.proposedAt) < VOTE_MILLIS)
                 .forEach(proposal -> proposal.undecidedAt = now);
+    }
+
+    /** A vote takes both hubs and a quorum. After a hub's disk may have been old, it takes every voter until all have been heard. */
+    private void lookForAbilityToVote(long now) {
+        List<String> voters = hub.fleet().map(Fleet::voters).orElse(List.of());
+        boolean areHubsInTouch =
+                world.hubs().stream().allMatch(one -> one.serving().isPresent() && one.hearsOtherHub());
+        long heard = countHeard(voters, now);
+        if (!areHubsInTouch || heard < voters.size()) {
+            lackedAnyVoterAt = now;
+        }
+        mayNeedEveryVoter = world.hubs().stream().anyMatch(one -> !one.disk().isKnownCurrent())
+                || (mayNeedEveryVoter && now - lackedAnyVoterAt < VOTE_MILLIS);
+        if (!areHubsInTouch || heard < (mayNeedEveryVoter ? voters.size() : Quorum.of(voters.size()))) {
+            unableToVoteAt = now;
+        }
+    }
+
+    private long countHeard(List<String> voters, long now) {
+        return voters.stream()
+                .filter(voter -> world.hubs().stream()
+                        .anyMatch(one -> world.network().deliveredAt(voter, one.name()) > now - PULSE_MILLIS))
+                .count();
     }
 
     /** If both hubs' disks may be old, only a quorum of the voters can say which new regions have been accepted. */
     private boolean canLearnOfVotes(long now) {
         List<String> voters = hub.fleet().map(Fleet::voters).orElse(List.of());
-        long heard = voters.stream()
-                .filter(voter -> world.hubs().stream()
-                        .anyMatch(one -> world.network().deliveredAt(voter, one.name()) > now - PULSE_MILLIS))
-                .count();
         return world.hubs().stream().anyMatch(one -> one.disk().isKnownCurrent())
-                || heard >= Quorum.forClaims(voters.size());
+                || countHeard(voters, now) >= Quorum.forClaims(voters.size());
     }
 
     private boolean isRecent(long time) {

@@ -1,7 +1,9 @@
 package skycube.lab.sim;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -12,22 +14,29 @@ import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.TopologyValue;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.wire.Fleet;
+import skycube.wire.vote.Quorum;
 
-/** Writes sites off, and asks again until a hub confirms it. */
+/** Writes sites off, and asks again until a hub confirms it. If too many are lost for that, it refounds the cluster. */
 final class SiteWriteOffProcedure {
     private static final long BEFORE_ALL_WINDOWS = VirtualTimeScheduler.EPOCH - 3_600_000;
     private static final long REPLY_MILLIS = 10_000;
     /** How long after the write-off and the last fault an open window counts as waiting for the lost site. */
     private static final long STUCK_MILLIS = 60_000;
 
-    /** A hub that lacks a quorum keeps the write-off for when the others are asked for, and says so. */
+    /** A hub that lacks several sites keeps the write-off for when the others are asked for, and says so. */
     private static final String STAYS_NOTED = "take effect together";
 
     private final ProcedureContext tools;
+    private final RefoundProcedure refounding;
     private final Set<Producer> lost = new HashSet<>();
+
+    /** By site, the earliest time from which its write-off was asked for. */
+    private final Map<Producer, Long> askedFrom = new HashMap<>();
 
     SiteWriteOffProcedure(ProcedureContext tools) {
         this.tools = tools;
+        refounding = new RefoundProcedure(tools);
     }
 
     void loseAndWriteOff(Producer site, SimulatedHub hub) {
@@ -89,7 +98,20 @@ final class SiteWriteOffProcedure {
     }
 
     private void ask(Producer site, long from, SimulatedHub hub) {
+        askedFrom.merge(site, from, Math::min);
         ask(site, from, hub, false);
+    }
+
+    /** The runbook has the operator do so if the voters that remain are no quorum, unless one of two remains. */
+    private void refoundIfQuorumIsLost() {
+        List<String> voters = tools.judge.newest().map(Fleet::voters).orElse(List.of());
+        var gone = new HashMap<>(askedFrom);
+        gone.keySet()
+                .removeIf(site -> !tools.isStopped(site)
+                        || !voters.contains(site.history().name()));
+        if (voters.size() - gone.size() < Quorum.forClaims(voters.size())) {
+            refounding.giveUp(gone);
+        }
     }
 
     /** @param mayHold whether an earlier try had no clear outcome */
@@ -114,7 +136,9 @@ final class SiteWriteOffProcedure {
                 requireWrittenOff(name, from);
                 return;
             }
+            refoundIfQuorumIsLost();
             boolean isOpen = mayHold
+                    || refounding.hasGivenUp(name)
                     || (outcome instanceof ChangeOutcome.Unsettled(String reason)
                             && (!reason.startsWith("nothing has changed") || reason.contains(STAYS_NOTED)));
             if (!isOpen) {

@@ -21,7 +21,7 @@ import skycube.lab.sim.world.SimulatedHubStore;
 /** East makes a final with s1 while west is away. East's disk and s1 are then lost, and s1 is written off. */
 @Execution(CONCURRENT)
 class AbsentHubTest {
-    private final TwoHubs hubs = TwoHubs.countingAll();
+    private TwoHubs hubs = TwoHubs.countingAll();
 
     @Test
     void theFinalIsNotMadeAgainAfterWestHasMovedToAnEmptyFolder() {
@@ -175,7 +175,7 @@ class AbsentHubTest {
     @Test
     void aHubThatIsHiddenWithAMinorityMakesNoFinalAndSoLosesNone() {
         hideEastWithS1();
-        hubs.separate("east", "s2");
+        hubs.separate("east", "s2", "s3");
         hubs.runUntil(90);
         assertThat(hubs.answer(EAST, "s1", 50).exact()).isTrue();
         assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isFalse();
@@ -264,8 +264,9 @@ class AbsentHubTest {
         assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(AnswerReply.Expired.class);
     }
 
-    /** East keeps its quorum, since s2 reaches both hubs. */
+    /** East keeps its quorum, since s2 and s3 reach both hubs. With only three sites, it would need them all. */
     private void hideEastWithS1() {
+        hubs = TwoHubs.countingAll(4);
         hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
         hubs.separate("west", "east", "s1");
         hubs.separate("east", "s0");

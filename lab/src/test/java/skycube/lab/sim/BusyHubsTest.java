@@ -52,7 +52,8 @@ class BusyHubsTest implements TestHooks {
                 parts.memoryBytes(),
                 parts.capacity(),
                 parts.finalsMillis(),
-                decoder);
+                decoder,
+                parts.refounding());
     }
 
     @Override

@@ -8,6 +8,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,10 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.wire.FleetMessage;
 import skycube.wire.MessageCodec;
 import skycube.wire.PeerMessage;
+import skycube.wire.VoteReply;
 
 /** The site s1 is put back to an old copy of its log. Times are seconds into the simulation. */
 @Execution(CONCURRENT)
@@ -195,10 +198,16 @@ class DataLossTest {
         assertThat(status(WEST).finalsInDoubt()).isEmpty();
     }
 
-    /** Two sites are too few to witness each other's logs. */
+    /** The only other witness confirms whatever it is shown, as it would if it had gone back to a snapshot too. */
     @Test
     void finalsThatDifferAfterASnapshotAreReportedByBothHubsAndEmptyingOneMakesThemEqual() {
-        hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
+        var witness = new LyingSite();
+        witness.replaceMessages(message -> List.of(
+                message instanceof FleetMessage.FromVoter(VoteReply.Witnessed reply)
+                        ? new FleetMessage.FromVoter(
+                                new VoteReply.Witnessed(reply.id(), reply.isOtherVersion(), new TreeMap<>()))
+                        : message));
+        hubs = new TwoHubs(witness, 2);
         putQuery();
         Answer atEast = restoreWhileBothHubsAreDown(false);
         assertThat(answer(WEST, 30).isFinal()).isTrue();

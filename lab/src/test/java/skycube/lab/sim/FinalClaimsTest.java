@@ -114,7 +114,7 @@ class FinalClaimsTest {
         hubs.runUntil(100);
 
         assertThat(hubs.isFinal(EAST, "s0", 80)).isFalse();
-        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("2 of the 2 sites", "[s1]");
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("neither the other hub nor [s1]");
     }
 
     @Test

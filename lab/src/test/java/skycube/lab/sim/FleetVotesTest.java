@@ -10,9 +10,11 @@ import static skycube.lab.sim.TwoHubs.at;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
@@ -23,7 +25,7 @@ import skycube.wire.FleetMessage;
 import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
-/** The sites decide on each change of the fleet, and the hubs override those that are written off. */
+/** The sites decide on each change of the fleet, by a quorum. Only one of two sites can be written off without one. */
 @Execution(CONCURRENT)
 class FleetVotesTest {
     private final LostMotions motions = new LostMotions();
@@ -64,18 +66,21 @@ class FleetVotesTest {
                 .contains("nothing has changed", "no fleet to change");
     }
 
-    @Test
-    void twoOfThreeSitesAreWrittenOffByOverrides() {
-        TwoHubs hubs = cluster(3);
-        hubs.stopSite(1);
-        hubs.stopSite(2);
+    @ParameterizedTest(name = "{1} of {0} sites are lost")
+    @CsvSource({"1, 1", "2, 2", "3, 2", "4, 2", "7, 3"})
+    void noWriteOffIsMadeWithoutAQuorumAndTheReplyNamesRefounding(int sites, int lost) {
+        TwoHubs hubs = cluster(sites);
+        IntStream.range(0, lost).forEach(hubs::stopSite);
         hubs.run(20);
 
-        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
-        assertThat(writeOff(hubs, "s2")).isInstanceOf(ChangeOutcome.Made.class);
-        hubs.run(20);
+        for (int site = 0; site < lost; site++) {
+            assertThat(writeOff(hubs, "s" + site))
+                    .asString()
+                    .contains("nothing has changed", "skycube refound")
+                    .doesNotContain("noted");
+        }
 
-        assertIsFinalWithout(hubs.answer(WEST, "all", 35), "s1", "s2");
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
     }
 
     @Test
@@ -99,7 +104,7 @@ class FleetVotesTest {
 
     @Test
     void aWriteOffThatChangedNothingDoesNotTakeEffectWithALaterOne() {
-        TwoHubs hubs = cluster(3);
+        var hubs = new TwoHubs(new UnconfirmedRelease(), 8);
         hubs.machine(WEST).kill();
         assertThat(writeOff(hubs, "s1"))
                 .isInstanceOfSatisfying(
@@ -107,6 +112,7 @@ class FleetVotesTest {
                         outcome -> assertThat(outcome.reason()).doesNotContain("noted"));
         hubs.machine(WEST).start();
         List.of(0, 1, 2).forEach(hubs::stopSite);
+        List.of(EAST, WEST).forEach(hubs::reboot);
         hubs.run(20);
 
         writeOff(hubs, "s0");
@@ -114,29 +120,44 @@ class FleetVotesTest {
                 .isInstanceOfSatisfying(
                         ChangeOutcome.Unsettled.class,
                         outcome -> assertThat(outcome.reason()).contains("take effect together"));
-        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
 
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
         assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
-        assertThat(hubs.hub(EAST).fleet().sites())
-                .allMatch(site -> site.writeOff().isPresent());
+        assertThat(hubs.hub(EAST).fleet().voters()).containsExactly("s3", "s4", "s5", "s6", "s7");
     }
 
     @Test
-    void anEmptiedHubThatHearsOnlyAQuorumOfOverriddenSitesMakesNoFinal() {
-        TwoHubs hubs = cluster(3);
-        hubs.put(EAST, "rest", COUNT + " WHERE site <> 's0'");
-        hubs.separate("s1", "east", "west");
+    void aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack() {
+        var hubs = new TwoHubs(new UnconfirmedRelease(), 8);
+        List.of("s0", "s1", "s2").forEach(site -> hubs.separate(site, "east", "west"));
+        List.of(EAST, WEST).forEach(hubs::reboot);
+        hubs.run(20);
+        assertThat(writeOff(hubs, "s2")).asString().contains("stays noted");
+        hubs.join("s2", "east", "west");
+        hubs.run(20);
         hubs.separate("s2", "east", "west");
         hubs.run(20);
+
+        writeOff(hubs, "s0");
         writeOff(hubs, "s1");
-        assertThat(writeOff(hubs, "s2")).isInstanceOf(ChangeOutcome.Made.class);
+
+        assertThat(hubs.hub(EAST).fleet().site("s2").orElseThrow().writeOff()).isEmpty();
+    }
+
+    @Test
+    void anEmptiedHubThatHearsOnlyTheOverriddenOneOfTwoSitesMakesNoFinal() {
+        TwoHubs hubs = cluster(2);
+        hubs.put(EAST, "rest", COUNT + " WHERE site <> 's0'");
+        hubs.separate("s1", "east", "west");
+        hubs.run(20);
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
 
         hubs.separate("west", "east", "s0");
         hubs.restartOn(WEST, new SimulatedHubStore());
-        hubs.join("west", "s1", "s2");
+        hubs.join("west", "s1");
         hubs.runUntil(140);
 
-        assertIsFinalWithout(hubs.answer(EAST, "rest", 100), "s1", "s2");
+        assertIsFinalWithout(hubs.answer(EAST, "rest", 100), "s1");
         assertThat(hubs.answer(WEST, "rest", 100).exact()).isTrue();
         assertThat(hubs.answer(WEST, "rest", 100).isFinal()).isFalse();
     }
@@ -181,7 +202,7 @@ class FleetVotesTest {
     }
 
     @Test
-    void theOnlySitesWriteOffSparesWhatALostDiskMayHaveShown() {
+    void aRefoundingWithoutTheOnlySiteSparesWhatALostDiskMayHaveShown() {
         TwoHubs hubs = cluster(1);
         hubs.machine(WEST).kill();
         hubs.runUntil(60);
@@ -191,8 +212,8 @@ class FleetVotesTest {
         hubs.machine(WEST).start();
         hubs.runUntil(90);
 
-        assertThat(writeOff(hubs, "s0")).isInstanceOf(ChangeOutcome.Made.class);
-        hubs.run(20);
+        hubs.refound(30, "s0");
+        hubs.run(40);
 
         assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(AnswerReply.Expired.class);
         assertIsFinalWithout(hubs.answer(WEST, "all", 70), "s0");

@@ -15,18 +15,18 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.SiteLocation;
+import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
-import skycube.testing.KnownBug;
 import skycube.wire.ClusterLayout;
 
 /** East's topology leaves out west, which still runs. */
 @Execution(CONCURRENT)
 class HubRemovalTest {
-    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
+    private TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @BeforeEach
     void letEastExit() {
@@ -195,9 +195,9 @@ class HubRemovalTest {
     }
 
     @Test
-    @KnownBug(value = "an override cannot tell a hidden hub and quorum from lost ones", failsWith = "the hubs' finals")
-    void alsoIfAQuorumOfTheSitesIsHidden() {
-        hubs.separate("east", "s2");
+    void aHiddenHubAndQuorumCannotBeGivenUpSoOnlyTheyMakeFinals() {
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 4);
+        hubs.separate("east", "s2", "s3");
         hubs.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
         hubs.runUntil(25);
         hubs.separate("west", "east", "s0");
@@ -205,13 +205,15 @@ class HubRemovalTest {
         hubs.run(10);
         hubs.askToRemoveOtherAt(EAST);
         hubs.run(30);
-        for (String site : List.of("s1", "s2")) {
-            hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(40), now));
+        for (String site : List.of("s1", "s2", "s3")) {
+            assertThat(hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff(site, at(40), now)))
+                    .isInstanceOf(ChangeOutcome.Unsettled.class);
         }
         hubs.runUntil(150);
 
-        assertThat(hubs.isFinal(EAST, "s1", 120)).isTrue();
-        assertThat(hubs.isFinal(WEST, "s1", 120)).as("the hubs' finals").isFalse();
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
+        assertThat(hubs.isFinal(WEST, "s1", 120)).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 120)).as("a second final").isFalse();
     }
 
     @Test

@@ -21,7 +21,7 @@ import skycube.lab.sim.world.SimulatedHubStore;
 /** A new query shares the stored finals of a deleted one with the same plan, unless they can differ from those that it has shown. */
 @Execution(CONCURRENT)
 class InheritedFinalsTest {
-    private final TwoHubs hubs = TwoHubs.countingAll();
+    private TwoHubs hubs = TwoHubs.countingAll();
 
     @ParameterizedTest(name = "the old disk has the deletion: {0}")
     @ValueSource(booleans = {false, true})
@@ -46,6 +46,7 @@ class InheritedFinalsTest {
 
     @Test
     void norIfItHearsOfTheQueryFromASiteThatHasNotHeardOfTheWriteOff() {
+        hubs = TwoHubs.countingAll(6);
         hubs.runUntil(50);
         SimulatedHubStore old = hubs.machine(WEST).copyOfDisk();
         deleteTheQuery();
@@ -54,14 +55,14 @@ class InheritedFinalsTest {
         addTheQueryAgain();
         hubs.separate("s1", "east", "west");
         hubs.run(15);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(100), now));
         writeOffS2();
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(100), now));
         hubs.run(20);
         Answer shown = hubs.answer(WEST, "again", 25);
         assertThat(shown.isFinal()).isTrue();
         assertThat(shown.writtenOff()).containsExactly("s2");
 
-        hubs.cut(WEST, "east", "s0");
+        hubs.cut(WEST, "east", "s0", "s3", "s4", "s5");
         hubs.restartOn(WEST, old);
         hubs.join("s1", "west");
         hubs.run(20);
@@ -74,7 +75,7 @@ class InheritedFinalsTest {
         hubs.run(30);
 
         assertThat(stream)
-                .noneMatch(answer -> answer.isFinal() && answer.sites().size() == 3);
+                .noneMatch(answer -> answer.isFinal() && answer.sites().size() == 6);
         assertThat(hubs.answer(WEST, "again", 25).sites()).isEqualTo(shown.sites());
         assertThat(hubs.isFinal(WEST, "again", 25)).isTrue();
     }

@@ -33,7 +33,7 @@ import skycube.wire.vote.SealDigestHistory;
 @Execution(CONCURRENT)
 class LogWitnessesTest {
     @ParameterizedTest(name = "{0} sites")
-    @ValueSource(ints = {3, 4, 7})
+    @ValueSource(ints = {2, 3, 4, 7})
     void aHubThatWasAwayRefusesTheRestoredLogAndLaterCopiesTheFirstFinal(int sites) {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
         Answer atEast = restoreWithHubsAwayInTurn(hubs);
@@ -61,12 +61,74 @@ class LogWitnessesTest {
     }
 
     @Test
-    @KnownBug(value = "a quorum of three sites can forget what it has witnessed", failsWith = "a second final")
-    void soMayOneOfThree() {
+    void ofThreeSitesNoneMayMissAHistoryThatAFinalRestsOnWhileTheOtherHubIsAway() {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, 3);
-        restoreUnseenByTheLastSite(hubs, "s2");
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.separate("s2", "east");
+        hubs.machine(WEST).kill();
+        hubs.runUntil(60);
+        assertThat(hubs.answer(EAST, "s1", 30).exact()).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 30))
+                .as("a final that s2 has not witnessed")
+                .isFalse();
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("[s2]", "the other hub");
 
+        hubs.join("s2", "east");
+        hubs.run(30);
+
+        assertThat(hubs.isFinal(EAST, "s1", 30)).isTrue();
+    }
+
+    @ParameterizedTest(name = "{0} sites")
+    @ValueSource(ints = {2, 3})
+    void aSmallFleetMakesNoSecondFinalWhileTheSiteThatHadWitnessedTheFirstIsAway(int sites) {
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        Answer first = restoreWithHubsAwayInTurn(hubs, "s1", () -> hubs.separate("s0", "east", "west"));
         assertThat(hubs.isFinal(WEST, "s1", 30)).as("a second final").isFalse();
+
+        hubs.machine(EAST).start();
+        hubs.run(30);
+
+        assertThat(hubs.answer(WEST, "s1", 30).sites()).isEqualTo(first.sites());
+    }
+
+    @ParameterizedTest(name = "{0} sites")
+    @ValueSource(ints = {2, 3})
+    void theLossOfOneHubOrOfOneSiteStopsNoFinalOfASmallFleet(int sites) {
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        assertThat(hubs.isFinal(EAST, "all", 35)).isTrue();
+        hubs.machine(WEST).start();
+        hubs.runUntil(70);
+
+        hubs.stopSite(0);
+        hubs.runUntil(95);
+
+        assertThat(List.of(EAST, WEST)).allMatch(hub -> hubs.isFinal(hub, "s1", 80));
+    }
+
+    @Test
+    void aLossThatOnlyTheOtherHubRefusesIsAcceptedAtEither() {
+        TwoHubs hubs = start(TestHooks.UNTOUCHED, 4);
+        hubs.separate("s1", "west");
+        hubs.separate("west", "east");
+        SimulatedLog copy = site(hubs).log().copy();
+        hubs.runUntil(45);
+        hubs.restartSiteOn(1, copy);
+        hubs.run(20);
+        hubs.join("west", "east");
+        hubs.run(20);
+        assertThat(status(hubs, EAST).refusal()).isPresent();
+        assertThat(status(hubs, WEST).refusal()).isEmpty();
+
+        hubs.call(WEST, (hub, now) -> hub.acceptLoss("s1", now));
+        hubs.run(20);
+
+        assertThat(status(hubs, EAST).member().losses()).hasSize(1);
+        assertThat(status(hubs, EAST).refusal()).isEmpty();
     }
 
     @Test
@@ -107,7 +169,7 @@ class LogWitnessesTest {
         assertThat(hubs.isFinal(WEST, "all", 30)).isFalse();
     }
 
-    /** Machines that resume from their memory begin no new epoch, and two sites are too few for witnesses. */
+    /** Machines that resume from their memory begin no new epoch. */
     @Test
     void aHubNoticesAForkWithinOneEpochByItself() {
         var inOneEpoch = new TestHooks() {

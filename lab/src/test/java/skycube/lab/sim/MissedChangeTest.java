@@ -13,12 +13,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
@@ -192,8 +194,7 @@ class MissedChangeTest {
     }
 
     @Test
-    @KnownBug(value = "no site is left to store the write-off of the last one", failsWith = "the hubs' finals")
-    void itMakesNoOtherFinalAfterEverySiteWasWrittenOffUnheard() {
+    void itMakesNoOtherFinalAfterEverySiteWasToBeWrittenOffUnheard() {
         cutOffAllSites();
         for (String site : List.of("s0", "s1", "s2")) {
             hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(30), now));
@@ -201,14 +202,63 @@ class MissedChangeTest {
         hubs.runUntil(60);
 
         emptyWestBesideAllSites();
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.run(60);
 
+        assertThat(List.of(EAST, WEST)).allMatch(hub -> hubs.isFinal(hub, "s1", 30));
         assertThat(hubs.answer(WEST, "s1", 30).sites())
                 .as("the hubs' finals")
                 .isEqualTo(hubs.answer(EAST, "s1", 30).sites());
     }
 
+    @ParameterizedTest(name = "{0} sites, and the other hub returns: {1}")
+    @CsvSource({"4, true", "4, false", "7, true"})
+    void fromFourSitesOnAQuorumIsEnoughAfterBothHubsHaveRebooted(int sites, boolean isEastBack) {
+        TwoHubs large = rebootBothWithoutS0(new TwoHubs(TestHooks.UNTOUCHED, sites));
+        if (!isEastBack) {
+            large.machine(EAST).kill();
+        }
+        large.runUntil(120);
+
+        assertThat(large.isFinal(WEST, "s1", 50)).isTrue();
+        assertThat(large.read(WEST, "regions", 115)).isInstanceOf(AnswerReply.Found.class);
+    }
+
     @Test
-    @KnownBug(value = "after a reboot, a current disk cannot be told from an old one", failsWith = "the mark")
+    void aQuorumIsNotEnoughWhileAHubOfTheLastReleaseCouldStillOverrideOne() {
+        TwoHubs large = rebootBothWithoutS0(new TwoHubs(new UnconfirmedRelease(), 4));
+        large.runUntil(120);
+
+        assertThat(large.answer(WEST, "s1", 50).exact()).isTrue();
+        assertThat(large.isFinal(WEST, "s1", 50)).isFalse();
+    }
+
+    @Test
+    void aQuorumShowsAWriteOffToEmptiedHubsAlthoughOneOfItsVotersHasForgottenIt() {
+        TwoHubs large = TwoHubs.countingAll(4);
+        large.put(EAST, "s1", TwoHubs.COUNT + " WHERE site = 's1'");
+        large.runUntil(25);
+        SimulatedLog snapshot = large.world().sites().get(2).log().copy();
+        large.separate("s1", "east", "west");
+        large.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        List.of("s0", "s3").forEach(site -> large.separate(site, "east", "west"));
+        List.of(EAST, WEST).forEach(hub -> large.restartOn(hub, new SimulatedHubStore()));
+        large.restartSiteOn(2, snapshot);
+        large.join("s1", "east", "west");
+        large.runUntil(100);
+        assertThat(large.hub(WEST).fleet().version()).isEqualTo(1);
+        assertThat(large.status(WEST).knowsFleet()).isFalse();
+
+        large.join("s3", "east", "west");
+        large.run(30);
+
+        assertThat(large.hub(WEST).fleet().voters()).doesNotContain("s1");
+    }
+
+    @Test
+    @KnownBug(
+            value = "one of three sites that has gone back to an old log would defeat a quorum",
+            failsWith = "the mark")
     void anExactAndCompleteAnswerIsFinalAfterBothHubsHaveRebootedWhileAnotherSiteIsAway() {
         hubs.stopSite(0);
         for (int hub : List.of(EAST, WEST)) {
@@ -232,6 +282,15 @@ class MissedChangeTest {
 
         assertThat(hubs.read(WEST, "s1", 115)).isInstanceOf(AnswerReply.Found.class);
         assertThat(hubs.read(WEST, "regions", 115)).as("the answer by region").isInstanceOf(AnswerReply.Found.class);
+    }
+
+    private static TwoHubs rebootBothWithoutS0(TwoHubs large) {
+        large.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
+        large.put(EAST, "regions", "SELECT region, count(*) AS n FROM requests GROUP BY region");
+        large.runUntil(25);
+        large.stopSite(0);
+        List.of(EAST, WEST).forEach(large::reboot);
+        return large;
     }
 
     private static TwoHubs moveOnlySiteWhileItIsAway() {

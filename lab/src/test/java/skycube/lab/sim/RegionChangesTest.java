@@ -339,7 +339,7 @@ class RegionChangesTest {
     }
 
     @Test
-    void itAlsoLapsesIfTheVotersThatHadNotAcceptedItAreWrittenOff() {
+    void itAlsoLapsesIfTheVotersThatHadNotAcceptedItAreGivenUp() {
         emptyHubsOnceAcceptedBy("s0");
         hubs.separate("s0", "east", "west");
         hubs.run(30);
@@ -351,7 +351,8 @@ class RegionChangesTest {
         hubs.join("s0", "east", "west");
         hubs.run(20);
         long from = now() / SLIDE_MILLIS * SLIDE_MILLIS;
-        List.of("s1", "s2").forEach(site -> hubs.call(EAST, (hub, now) -> hub.writeOff(site, from, now)));
+        hubs.refound((int) ((from - TwoHubs.at(0)) / 1_000), "s1", "s2");
+        hubs.run(40);
 
         assertThat(hubs.hub(EAST).fleet().voters()).containsExactly("s0");
         assertThat(changes()).isEmpty();

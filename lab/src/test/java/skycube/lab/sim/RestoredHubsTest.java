@@ -67,7 +67,8 @@ class RestoredHubsTest {
     @Test
     void aWriteOffThatFindsTheOtherHubDownSaysThatItMayStillTakeEffect() {
         hubs.machine(WEST).kill();
-        writeOff("s0");
+        bringBack("s0");
+        restartEastWith(TopologyEdits.withHubs(hubs.machine(EAST).file(), List.of("east")));
 
         assertThat(writeOff("s2")).asString().contains("the other is out of reach", "stays noted");
     }
@@ -86,13 +87,15 @@ class RestoredHubsTest {
     }
 
     @Test
-    void allUnheardSitesAreWrittenOffTogetherAndStaySoWhenTheyReturn() {
+    void theUnheardQuorumIsGivenUpOnlyByARefoundingWhoseVersionIsAboveAnyThatItHas() {
         assertThat(writeOff("s0")).isInstanceOf(ChangeOutcome.Unsettled.class);
-        assertThat(writeOff("s2")).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(writeOff("s2")).isInstanceOf(ChangeOutcome.Unsettled.class);
+
+        hubs.refound(30, "s0", "s2");
+        hubs.run(40);
         assertThat(hubs.hub(WEST).fleet().version()).isGreaterThan(changed.version());
 
         bringBack("s0");
-
         assertThat(hubs.hub(WEST).fleet().sites())
                 .filteredOn(site -> site.writeOff().isPresent())
                 .hasSize(2);

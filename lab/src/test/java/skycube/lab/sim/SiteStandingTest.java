@@ -177,24 +177,6 @@ class SiteStandingTest {
                 .isPresent();
     }
 
-    @Test
-    void aWriteOffThatStayedNotedIsForgottenOnceItsSiteIsBack() {
-        List<String> sites = List.of("s0", "s1", "s2");
-        sites.forEach(site -> hubs.separate(site, "east", "west"));
-        hubs.run(20);
-        assertThat(writeOff("s2")).asString().contains("stays noted");
-        sites.forEach(site -> hubs.join(site, "east", "west"));
-        hubs.run(20);
-        List.of("s1", "s2").forEach(site -> hubs.separate(site, "east", "west"));
-        List.of(EAST, WEST).forEach(hub -> hubs.cut(hub, "s0"));
-        hubs.run(20);
-
-        writeOff("s0");
-        writeOff("s1");
-
-        assertThat(s2().writeOff()).isEmpty();
-    }
-
     private static boolean showsNextVersion(VoteRequest request) {
         return request instanceof VoteRequest.Accept
                 || (request instanceof VoteRequest.Fence fence

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -20,7 +21,9 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Refounding;
 import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.world.SimulatedCatalogSigner;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
@@ -39,6 +42,7 @@ final class TwoHubs {
 
     private final World world;
     private final List<Producer> producers;
+    private int refoundings;
 
     TwoHubs(TestHooks seams) {
         this(seams, 3);
@@ -59,7 +63,11 @@ final class TwoHubs {
 
     /** A cluster with one query, which is named "all" and is {@link #COUNT}. */
     static TwoHubs countingAll() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        return countingAll(3);
+    }
+
+    static TwoHubs countingAll(int sites) {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, sites);
         hubs.put(EAST, "all", COUNT);
         return hubs;
     }
@@ -134,6 +142,29 @@ final class TwoHubs {
         machine(EAST).start();
         run(20);
         assertThat(hub(WEST).fleet().finalsMillis()).isEqualTo(retention.toMillis());
+    }
+
+    /** Refounds the cluster without those sites and hubs, from that second on. They keep the old secrets, and all others restart. */
+    void refound(int from, String... lost) {
+        var givenUp = new TreeMap<String, Long>();
+        List.of(lost).forEach(name -> givenUp.put(name, at(from)));
+        world.network().beginCluster(++refoundings);
+        for (SimulatedHub hub : world.hubs()) {
+            if (!givenUp.containsKey(hub.name())) {
+                hub.kill();
+                hub.setKeys(SimulatedCatalogSigner.after(refoundings));
+                hub.setRefounding(new Refounding(givenUp));
+                world.network().giveNewestSecrets(hub.name());
+                hub.start();
+            }
+        }
+        for (SimulatedSite site : world.sites()) {
+            if (!givenUp.containsKey(site.layout().name())) {
+                world.network().giveNewestSecrets(site.layout().name());
+                site.nodes().forEach(SimulatedNode::kill);
+                site.nodes().forEach(SimulatedNode::start);
+            }
+        }
     }
 
     void setAllClocksOff(long millis) {
@@ -288,6 +319,9 @@ final class TwoHubs {
     }
 
     private String[] othersThan(int hub) {
-        return new String[] {machine(1 - hub).name(), "s0", "s1", "s2"};
+        return Stream.concat(
+                        Stream.of(machine(1 - hub).name()),
+                        world.layout().sites().stream().map(ClusterLayout.Site::name))
+                .toArray(String[]::new);
     }
 }

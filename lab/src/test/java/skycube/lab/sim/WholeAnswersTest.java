@@ -27,15 +27,13 @@ class WholeAnswersTest {
 
     private static final OptionalLong NOW = OptionalLong.empty();
 
-    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 5);
-    private final SimulatedSqlClient east = new SimulatedSqlClient(hubs.world(), EAST);
-    private final SimulatedSqlClient west = new SimulatedSqlClient(hubs.world(), WEST);
+    private TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 5);
+    private SimulatedSqlClient east = new SimulatedSqlClient(hubs.world(), EAST);
+    private SimulatedSqlClient west = new SimulatedSqlClient(hubs.world(), WEST);
 
     @Test
     void aWriteOffBetweenTheFinalsOfTwoPartsTakesTheSiteOutOfBoth() throws Exception {
-        makeOnlyTheFirstPartFinal();
-        hubs.stopSite(2);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(30), now));
+        makeOnlyTheFirstPartFinalAndWriteOffS2();
         hubs.run(10);
 
         Answer open = east.read("q", at(40), null);
@@ -59,9 +57,7 @@ class WholeAnswersTest {
 
     @Test
     void aStandInIsNotTakenForTheFinalByAStreamOrAfterARevision() throws Exception {
-        makeOnlyTheFirstPartFinal();
-        hubs.stopSite(2);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(30), now));
+        makeOnlyTheFirstPartFinalAndWriteOffS2();
         hubs.join("s1", "east", "west");
         hubs.run(60);
         hubs.separate("s3", "east", "west");
@@ -128,6 +124,16 @@ class WholeAnswersTest {
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(30), now));
         hubs.run(20);
         assertThat(east.askOnce(sum + " WHERE final", span).writtenOff()).containsExactly("s2");
+    }
+
+    /** It takes six sites for a quorum to remain without those two. */
+    private void makeOnlyTheFirstPartFinalAndWriteOffS2() throws InterruptedException {
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 6);
+        east = new SimulatedSqlClient(hubs.world(), EAST);
+        west = new SimulatedSqlClient(hubs.world(), WEST);
+        makeOnlyTheFirstPartFinal();
+        hubs.stopSite(2);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(30), now));
     }
 
     private void makeOnlyTheFirstPartFinal() throws InterruptedException {

@@ -175,11 +175,13 @@ class WindowsSparedByAWriteOffTest {
 
     @Test
     void aChangeThatAHubForgotWithItsDiskIsNoSecondLossOfThatDisk() {
-        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 4);
-        hubs.put(EAST, "all", COUNT);
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
         hubs.separate("s0", "east", "west");
-        hubs.keepFinalsFor(Duration.ofDays(90));
-        List.of("east", "west").forEach(hub -> hubs.separate(hub, "s1", "s2", "s3"));
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(20), now));
+        hubs.run(5);
+        hubs.stopSite(1);
+        hubs.separate("s2", "east", "west");
         hubs.restartOn(EAST, new SimulatedHubStore());
         hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.join("s0", "east", "west");
@@ -187,13 +189,14 @@ class WindowsSparedByAWriteOffTest {
         hubs.machine(WEST).kill();
         hubs.machine(WEST).start();
         hubs.runUntil(110);
-        hubs.join("s1", "east", "west");
-        hubs.run(20);
 
-        List.of("s2", "s3").forEach(site -> hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(80), now)));
+        hubs.join("s2", "east", "west");
+        hubs.run(20);
+        assertThat(hubs.hub(EAST).fleet().voters()).containsExactly("s0", "s1");
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(80), now));
         hubs.run(40);
 
-        assertThat(hubs.isFinal(EAST, "all", 90)).isTrue();
+        assertThat(hubs.isFinal(EAST, "s1", 90)).isTrue();
     }
 
     @Test

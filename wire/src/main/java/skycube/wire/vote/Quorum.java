@@ -11,7 +11,12 @@ public final class Quorum {
      * votes or lie. A fleet whose sites have all left needs no vote.
      */
     public static int of(int voters) {
-        return voters < FEWEST_WITH_SLACK ? Math.min(voters, voters / 2 + 1) : Math.ceilDiv(voters, 2) + 1;
+        return hasSlack(voters) ? Math.ceilDiv(voters, 2) + 1 : Math.min(voters, voters / 2 + 1);
+    }
+
+    /** Whether any two quorums of so many voters share two. */
+    public static boolean hasSlack(int voters) {
+        return voters >= FEWEST_WITH_SLACK;
     }
 
     /** One of two voters suffices for a claim, because a change of the fleet hears both. */

@@ -87,6 +87,9 @@ public final class FinalsRecovery {
     /** The session with the other hub that the present or last walks are for. Null if they began without one. */
     private @Nullable Session begunOn;
 
+    /** The last session for which the walks have ended. */
+    private @Nullable Session finishedOn;
+
     FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, LinkState links) {
         this.store = store;
         this.finals = finals;
@@ -142,6 +145,11 @@ public final class FinalsRecovery {
     public boolean isUnderWay() {
         // A hub that is still catching up has not been polled.
         return hasReason || isUnfinished || links.membership().absenceDetector().wasLong();
+    }
+
+    /** Whether this hub hears the other, and has copied the finals that only that one had when they met. */
+    public boolean hasCaughtUpWithPeer() {
+        return finishedOn != null && finishedOn == links.peer().session();
     }
 
     void onCopyEnded(FinalsCopier.Outcome outcome) {
@@ -286,6 +294,7 @@ public final class FinalsRecovery {
             store.write(List.of(new Store.Delete(KEY)));
             store.sync();
         }
+        finishedOn = begunOn;
         hasReason = false;
         isKnownToLack = false;
         isRefilling = false;

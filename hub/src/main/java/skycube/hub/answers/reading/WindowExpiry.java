@@ -33,7 +33,8 @@ public final class WindowExpiry {
 
     private static final AnswerReply.Expired GONE =
             new AnswerReply.Expired("the sites no longer keep that window's records, or its final answer"
-                    + " may have been lost with a hub's disk and cannot be made the same again");
+                    + " may have been lost with a hub's disk and cannot be made the same again. In that case a one-time"
+                    + " question (`skycube sql`, or POST /v1/sql) still gets the window from the sites that count now");
 
     private static final AnswerReply.Expired DELETED =
             new AnswerReply.Expired("that window has expired, and a longer retention does not bring it back");

@@ -46,11 +46,15 @@ public final class Network {
     /** The name in a machine's certificate, if that was ever replaced. */
     private final Map<SimulatedProcess, String> certificates = new HashMap<>();
 
+    /** By site or hub, the cluster whose secrets it has, if that is not the first. */
+    private final Map<String, Integer> clusters = new HashMap<>();
+
     /** By sender and receiver. */
     private final Map<List<String>, Long> deliveredAt = new HashMap<>();
 
     private final List<Socket> sockets = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
+    private int newestCluster;
 
     Network(ClusterLayout layout, VirtualTimeScheduler timeline, SplittableRandom random, Tap tap) {
         this.timeline = timeline;
@@ -119,6 +123,17 @@ public final class Network {
         certificates.put(machine, site);
     }
 
+    /** Makes the secrets of another cluster. The sites that are added from now on have them. */
+    public void beginCluster(int number) {
+        newestCluster = number;
+    }
+
+    /** The site or hub loses its connections, and from now on links only with those that have the same secrets. */
+    public void giveNewestSecrets(String name) {
+        clusters.put(name, newestCluster);
+        reset(name);
+    }
+
     /** The most that any connection has waiting to be sent. */
     public long longestQueueBytes() {
         return sockets.stream()
@@ -130,6 +145,7 @@ public final class Network {
 
     void addSite(String name, SplittableRandom random) {
         long delayMillis = random.nextLong(1, 150);
+        clusters.put(name, newestCluster);
         outward.put(name, new Bottleneck(timeline, delayMillis));
         inward.put(name, new Bottleneck(timeline, delayMillis));
     }
@@ -137,6 +153,7 @@ public final class Network {
     /** The hub keeps its link. Whoever dials its old name is refused. */
     void rename(SimulatedProcess hub, String name) {
         outward.put(name, requireNonNull(outward.get(hub.name())));
+        clusters.put(name, clusterOf(hub));
         hub.rename(name);
         listen(hub);
     }
@@ -190,13 +207,17 @@ public final class Network {
         deliveredAt.put(List.of(from, to), timeline.now());
     }
 
+    private int clusterOf(SimulatedProcess machine) {
+        return clusters.getOrDefault(machine.name(), 0);
+    }
+
     private void shakeHands(Socket socket, SimulatedProcess hub, long waitedMillis) {
         if (!socket.isOpen()) {
             return;
         }
         long roundTripMillis = 2 * way(socket.owner().name(), hub.name()).delayMillis();
         boolean answers = hasPath(socket.owner(), hub, socket.route()) && hasPath(hub, socket.owner(), socket.route());
-        if (!hub.name().equals(socket.peer())) {
+        if (!hub.name().equals(socket.peer()) || clusterOf(hub) != clusterOf(socket.owner())) {
             socket.breakAfter(roundTripMillis);
         } else if (answers && hub.isRunning()) {
             SimulatedProcess caller = socket.owner();

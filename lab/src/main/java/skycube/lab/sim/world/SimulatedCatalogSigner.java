@@ -3,6 +3,8 @@ package skycube.lab.sim.world;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import skycube.cube.Digest;
 import skycube.hub.model.CatalogSigner;
 import skycube.wire.Catalog;
@@ -20,6 +22,13 @@ public record SimulatedCatalogSigner(long authority, Set<Long> former) implement
 
     private static final int CERTIFICATE_BYTES = 340;
     private static final int SIGNATURE_BYTES = 71;
+
+    /** Those of a cluster whose secrets were all replaced so many times. */
+    public static SimulatedCatalogSigner after(int replacements) {
+        return new SimulatedCatalogSigner(
+                replacements + 1L,
+                LongStream.rangeClosed(1, replacements).boxed().collect(Collectors.toSet()));
+    }
 
     @Override
     public boolean followsEarlierSecrets() {

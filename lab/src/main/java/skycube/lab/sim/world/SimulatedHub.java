@@ -12,6 +12,7 @@ import skycube.hub.Hub;
 import skycube.hub.model.CatalogSigner;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.Refounding;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -34,6 +35,7 @@ public final class SimulatedHub {
     private @Nullable Hub hub;
     private ClusterLayout file;
     private CatalogSigner signer = SimulatedCatalogSigner.FIRST;
+    private Refounding refounding = Refounding.NONE;
     private Optional<String> lostHub = Optional.empty();
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
@@ -77,6 +79,11 @@ public final class SimulatedHub {
         signer = next;
     }
 
+    /** From its next start on, its secrets say that those sites and hubs were given up. */
+    public void setRefounding(Refounding next) {
+        refounding = next;
+    }
+
     /** From its next start on, it runs with that {@code --lost}, or without. */
     public void setLostHub(Optional<String> other) {
         lostHub = other;
@@ -103,17 +110,18 @@ public final class SimulatedHub {
             return;
         }
         var parts = new HubDependencies(
-                file,
-                name(),
-                disk,
-                signer,
-                world.network().dialer(machine),
-                FrameCodec.STANDARD,
-                machine.executor(),
-                random.split(),
-                memoryBytes,
-                HubCapacity.USUAL,
-                finals.toMillis());
+                        file,
+                        name(),
+                        disk,
+                        signer,
+                        world.network().dialer(machine),
+                        FrameCodec.STANDARD,
+                        machine.executor(),
+                        random.split(),
+                        memoryBytes,
+                        HubCapacity.USUAL,
+                        finals.toMillis())
+                .with(refounding);
         try {
             machine.boot(() -> world.seams()
                     .endpoint(new Process(hub = new Hub(world.seams().hub(parts), machine.now()), options)));
