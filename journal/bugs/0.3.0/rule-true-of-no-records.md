@@ -13,4 +13,4 @@ An independent test of alerts then got the page from an ended window, with the o
 
 **Cost.** While a site is missing, such a rule does not page for having no records.
 
-**Tests.** `RuleStateTest.soIsARowThatIsTrueOfNoRecords`, and `RATIO_OF_NOTHING` in `PagesOfEachRuleTest`.
+**Tests.** `RuleStateTest.aRowThatIsTrueOfNoRecordsIsJudgedOnlyOnCompleteWindows`, and `RATIO_OF_NOTHING` in `PagesOfEachRuleTest`.

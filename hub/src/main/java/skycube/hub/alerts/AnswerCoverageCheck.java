@@ -26,10 +26,11 @@ final class AnswerCoverageCheck {
         this.answer = answer;
         isMissed = hub.hasMissed(answer.window(), slideMillis);
         var missing = Set.copyOf(answer.missing());
-        // A site that has long been missing stays in an answer's sites, although it has delivered nothing of the
-        // window.
+        // A site that has long been missing stays in an answer's sites. It counts only if it had sent records ahead.
+        var empty = Set.copyOf(answer.sitesWithoutRecords());
         contributors = answer.sites().stream()
                 .filter(site -> !missing.contains(site.site())
+                        || !empty.contains(site.site())
                         || hub.heardAt().getOrDefault(site.site(), Long.MIN_VALUE)
                                 > answer.window().start())
                 .map(Answer.Coverage::site)

@@ -58,6 +58,11 @@ final class MadeUpAnswer {
 
     /** As at a hub, the site stays among the answer's sites. */
     MadeUpAnswer missing(String name) {
+        withoutRecords = List.of(name);
+        return missingWithRecords(name);
+    }
+
+    MadeUpAnswer missingWithRecords(String name) {
         missing.add(name);
         return this;
     }

@@ -239,7 +239,16 @@ class RuleStateTest {
     }
 
     @Test
-    void soIsARowThatIsTrueOfNoRecords() {
+    void aSiteThatSentRecordsAheadOfTheirWindowHoldsTheAlertAlthoughItWasNotHeardSince() {
+        judge(11, window(1).with("x").missingWithRecords("b"));
+
+        judge(33, window(2).complete("a").missing("b"));
+
+        assertThat(alerts()).containsExactly("x FIRING");
+    }
+
+    @Test
+    void aRowThatIsTrueOfNoRecordsIsJudgedOnlyOnCompleteWindows() {
         judge(1, window(0).withoutRecords().with("x"));
         assertThat(alerts()).isEmpty();
 

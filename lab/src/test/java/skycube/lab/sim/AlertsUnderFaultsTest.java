@@ -52,7 +52,7 @@ class AlertsUnderFaultsTest {
     @Test
     void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
         requireNoFailure(
-                LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 191)),
+                LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 147, 191)),
                 mean -> Map.of(
                         "hits", new Rule(atLeast(SelectedValue.HITS, mean), WINDOW_MILLIS, WINDOW_MILLIS, false),
                         "bytes",
