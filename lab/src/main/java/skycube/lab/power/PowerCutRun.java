@@ -115,10 +115,15 @@ final class PowerCutRun implements AutoCloseable {
         siteJudge.check();
     }
 
+    /** A new leader holds its seals for a while. So without such waits, nothing would be sealed, totalled or expired between outages. */
+    void awaitSeal(long millis) throws IOException, InterruptedException {
+        Wait.until("the seal of " + millis, PATIENCE, () -> producers.settledBefore() >= millis);
+    }
+
     /** Waits until all that has a receipt by now is sealed and final, and checks it. */
     void finish() throws IOException, InterruptedException {
         long end = Wait.next(WINDOW.toMillis());
-        Wait.until("the seal of " + end, PATIENCE, () -> producers.settledBefore() >= end);
+        awaitSeal(end);
         siteJudge.check();
         long answers = 0;
         for (HubJudge judge : hubJudges) {

@@ -1,5 +1,6 @@
 package skycube.lab.power;
 
+import skycube.cube.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,8 +68,13 @@ public final class PowerCutsCommand implements Subcommand, Callable<Integer> {
                         targets == Targets.hubs ? List.of() : run.site(),
                         targets == Targets.site ? List.of() : run.hubs(),
                         outages));
+                if (outages.nextBoolean()) {
+                    run.awaitSeal(System.currentTimeMillis() - Span.SLICE_MILLIS);
+                }
             }
-            run.finish();
+            if (run.violations().isEmpty()) {
+                run.finish();
+            }
             System.out.println("violations " + run.violations().size());
             if (!run.violations().isEmpty()) {
                 return 1;

@@ -30,16 +30,15 @@ record SiteJudge(List<NodeHttpClient> nodes, Producers producers, long startMill
     private static final long MINUTE_MILLIS = 60_000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-    /** Compares the records that are sure to be kept, batch by batch, and the totals of all whole minutes. */
+    /** Compares the records that are sure to be kept, batch by batch, and the totals of all whole minutes that are sealed. */
     void check() throws IOException, InterruptedException {
-        long end = producers.settledBefore();
         for (NodeHttpClient node : nodes) {
             Wait.until(node + " to give its records and totals", PATIENCE, () -> {
-                long keptFrom = Span.sliceOf(System.currentTimeMillis() - RETENTION.toMillis() * 3 / 4);
-                var kept = new Span(Math.min(end, Math.max(Span.sliceOf(startMillis), keptFrom)), end);
+                long end = producers.settledBefore();
+                var kept = new Span(Span.sliceOf(Math.min(end, Math.max(startMillis, end - RETENTION.toMillis() / 2))), end);
                 var minutes = new Span(minuteOf(startMillis), Math.max(minuteOf(startMillis), minuteOf(end)));
+                checkRecords(node, kept);
                 if (kept.length() > 0) {
-                    checkRecords(node, kept);
                     checkTotals(node, TOTALS, kept);
                 }
                 if (minutes.length() > 0) {
@@ -50,7 +49,10 @@ record SiteJudge(List<NodeHttpClient> nodes, Producers producers, long startMill
         }
     }
 
-    private void checkRecords(NodeHttpClient node, Span span) throws IOException, InterruptedException {
+    /** After the settled span a node may have batches whose receipts are under way, but must have all that have one. */
+    private void checkRecords(NodeHttpClient node, Span settled) throws IOException, InterruptedException {
+        var span = new Span(settled.start(), System.currentTimeMillis());
+        Map<Long, Saved> expected = savedIn(span).stream().collect(toMap(Saved::id, batch -> batch));
         var found = new HashMap<Long, Saved>();
         try (MappingIterator<JsonNode> records = NodeHttpClient.JSON
                 .readerFor(JsonNode.class)
@@ -68,9 +70,8 @@ record SiteJudge(List<NodeHttpClient> nodes, Producers producers, long startMill
                         (some, _) -> new Saved(one.id(), some.records() + 1, one.position(), one.booked()));
             }
         }
-        Map<Long, Saved> expected = savedIn(span).stream().collect(toMap(Saved::id, batch -> batch));
         var differing = new TreeSet<>(expected.keySet());
-        differing.addAll(found.keySet());
+        found.values().stream().filter(batch -> settled.contains(batch.booked())).forEach(batch -> differing.add(batch.id()));
         differing.removeIf(id -> expected.get(id) instanceof Saved batch && batch.equals(found.get(id)));
         if (!differing.isEmpty()) {
             violations.accept("%s differs from the receipts in %d batches; expected %s, found %s"
