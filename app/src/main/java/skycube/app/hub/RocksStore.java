@@ -1,11 +1,14 @@
 package skycube.app.hub;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -13,7 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -278,7 +283,7 @@ public final class RocksStore implements Store, AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setBlockSize(16 << 10)
                 .setFilterPolicy(new BloomFilter(10));
-        return new Options()
+        return withNewManifestForEachChange()
                 .setCreateIfMissing(true)
                 // It stops at the first bad record, which leaves an old store, and a hub catches up from any old store.
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
@@ -290,6 +295,20 @@ public final class RocksStore implements Store, AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(2);
+    }
+
+    /**
+     * RocksDB takes a torn end of its manifest, the list of its files, for damage to the whole store. With these settings it never appends
+     * to the manifest in use: each flush or compaction writes a new one, syncs it, and only then switches to it by a rename.
+     */
+    private static Options withNewManifestForEachChange() {
+        var settings = new Properties();
+        settings.setProperty("max_manifest_file_size", "1");
+        settings.setProperty("max_manifest_space_amp_pct", "0");
+        try (var database = requireNonNull(DBOptions.getDBOptionsFromProps(settings));
+                var table = new ColumnFamilyOptions()) {
+            return new Options(database, table);
+        }
     }
 
     /** A full or failing disk is not damage: starting empty would mend nothing. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -63,6 +64,39 @@ class RocksStoreTest {
                 }
                 store.sync();
             }
+        }
+    }
+
+    /** The links keep the files from before the flush, with whatever is appended to them later. */
+    @Test
+    @Timeout(60)
+    void aPowerCutThatTearsTheRecordOfAFlushLosesNothingThatWasSynced(@TempDir Path other) throws IOException {
+        var afterCut = new StoreFolder(other);
+        Files.createDirectory(afterCut.store());
+        Path manifest;
+        long syncedBytes;
+        try (var store = open(folder)) {
+            store.write(List.of(new Store.Put(new byte[] {1}, new byte[] {2})));
+            store.sync();
+            List<Path> files = FileOperations.list(folder.store());
+            for (Path file : files) {
+                Files.createLink(afterCut.store().resolve(file.getFileName()), file);
+            }
+            manifest = afterCut.store()
+                    .resolve(Files.readString(folder.store().resolve("CURRENT")).strip());
+            syncedBytes = Files.size(manifest);
+            while (files.stream()
+                    .filter(file -> file.toString().endsWith(".log"))
+                    .allMatch(Files::exists)) {
+                store.write(List.of(new Store.Put(new byte[] {3}, new byte[1 << 20])));
+            }
+        }
+        byte[] torn = Files.readAllBytes(manifest);
+        Arrays.fill(torn, (int) Math.min(syncedBytes + 10, torn.length), torn.length, (byte) 0);
+        Files.write(manifest, torn);
+
+        try (var store = open(afterCut)) {
+            assertThat(store.get(new byte[] {1})).containsExactly(2);
         }
     }
 

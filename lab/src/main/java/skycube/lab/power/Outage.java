@@ -17,7 +17,7 @@ record Outage(Kind kind, List<Machine> victims, Optional<String> amid, boolean i
             "log_inprogress", "/current", "checkpoint", ".records", "records/sorted", "log/records", "standing-");
 
     /** The store's log, the files of its flushes and compactions, and the list of those. */
-    private static final List<String> HUB_SYNCS = List.of(".log", ".sst", ".sst", "MANIFEST");
+    private static final List<String> HUB_SYNCS = List.of(".log", ".sst", "MANIFEST", "MANIFEST", ".dbtmp");
 
     enum Kind {
         /** The machines keep their memory, with all that the processes had not synced. */

@@ -1,6 +1,7 @@
 package skycube.lab.power;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -113,6 +114,12 @@ final class PowerCutRun implements AutoCloseable {
         cluster.awaitHealthy();
         awaitReceipts();
         siteJudge.check();
+        for (Machine hub : hubs) {
+            // The other hub would hide this loss, unless the same cut had cost both stores.
+            if (Files.exists(hub.process().data().resolve("store.damaged.1"))) {
+                report(hub.name() + " has set its store aside as damaged");
+            }
+        }
     }
 
     /** A new leader holds its seals for a while. So without such waits, nothing would be sealed, totalled or expired between outages. */

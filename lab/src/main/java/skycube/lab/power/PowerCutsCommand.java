@@ -1,6 +1,5 @@
 package skycube.lab.power;
 
-import skycube.cube.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
+import skycube.cube.Span;
 import skycube.lab.client.Folders;
 import skycube.lab.cluster.NodeLaunchSettings;
 

@@ -35,7 +35,8 @@ record SiteJudge(List<NodeHttpClient> nodes, Producers producers, long startMill
         for (NodeHttpClient node : nodes) {
             Wait.until(node + " to give its records and totals", PATIENCE, () -> {
                 long end = producers.settledBefore();
-                var kept = new Span(Span.sliceOf(Math.min(end, Math.max(startMillis, end - RETENTION.toMillis() / 2))), end);
+                var kept = new Span(
+                        Span.sliceOf(Math.min(end, Math.max(startMillis, end - RETENTION.toMillis() / 2))), end);
                 var minutes = new Span(minuteOf(startMillis), Math.max(minuteOf(startMillis), minuteOf(end)));
                 checkRecords(node, kept);
                 if (kept.length() > 0) {
@@ -71,7 +72,9 @@ record SiteJudge(List<NodeHttpClient> nodes, Producers producers, long startMill
             }
         }
         var differing = new TreeSet<>(expected.keySet());
-        found.values().stream().filter(batch -> settled.contains(batch.booked())).forEach(batch -> differing.add(batch.id()));
+        found.values().stream()
+                .filter(batch -> settled.contains(batch.booked()))
+                .forEach(batch -> differing.add(batch.id()));
         differing.removeIf(id -> expected.get(id) instanceof Saved batch && batch.equals(found.get(id)));
         if (!differing.isEmpty()) {
             violations.accept("%s differs from the receipts in %d batches; expected %s, found %s"
