@@ -239,11 +239,8 @@ public final class AnswerPages {
     private PinRecoveryFile.Revision recover(
             String id, ReaderScope reader, @Nullable String query, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        Optional<PinRecoveryFile.Content> stored = PinRecoveryFile.redeem(
-                        id + PageCursor.keySuffixOf(reader), folder, schema.get())
-                // Release 0.2 stored no token with a pin, so one of its pins may be any token's that can read all
-                // answers.
-                .or(() -> reader.isLimited() ? Optional.empty() : PinRecoveryFile.redeem(id, folder, schema.get()));
+        Optional<PinRecoveryFile.Content> stored =
+                PinRecoveryFile.redeem(id + PageCursor.keySuffixOf(reader), folder, schema.get());
         switch (stored.orElse(null)) {
             case PinRecoveryFile.Revision revision -> {
                 return revision;

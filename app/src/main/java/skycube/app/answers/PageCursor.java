@@ -35,7 +35,7 @@ record PageCursor(String pinId, int offset, RowSelection selection) {
 
     /**
      * What follows the id in the key under which a node keeps a reader's pin. Each token has pins of its own, so another's
-     * cursor finds nothing for it, and it cannot keep another's pin alive. Release 0.2 wrote no suffix.
+     * cursor finds nothing for it, and it cannot keep another's pin alive.
      */
     static String keySuffixOf(ReaderScope scope) {
         return scope.owner().isEmpty() ? "" : "_" + HexFormat.of().toHexDigits(Digest.of(scope.owner()));

@@ -39,9 +39,6 @@ public final class RefoundCommand implements Subcommand, Runnable {
             description = "Windows that end after this no longer wait for those sites: " + TimeArgument.FORMS + ".")
     private long from;
 
-    // Replaces every secret, and locks the lost sites and hub out for good. It is off because that cannot be undone.
-    // Give it
-    // only when they will not come back. Nothing was measured. See journal/decisions/only-a-quorum-decides.md.
     @Option(names = "--yes", description = "Confirm it.")
     private boolean confirmed;
 

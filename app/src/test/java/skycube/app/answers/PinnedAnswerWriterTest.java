@@ -44,7 +44,6 @@ import skycube.sql.DetachedRows;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.sql.Rows;
-import skycube.testing.KnownBug;
 
 /** The oracle is the same revision, evaluated again and never moved. */
 @Timeout(120)
@@ -209,27 +208,6 @@ class PinnedAnswerWriterTest {
         assertThat(ofFirst).hasSize(2).allSatisfy(file -> assertThat(file).doesNotExist());
         assertThatThrownBy(() -> pages.next("q", cursor, requestOf("first"), () -> answer, _ -> answer))
                 .hasMessageContaining("gone");
-    }
-
-    @Test
-    void aCursorThatTheLastReleaseStoredUnderNoTokenOutlastsTheUpgrade() throws Exception {
-        Revision revision = grown(LISTING, 1_000);
-        String cursor = pin(pages(AMPLE_BYTES), revision);
-
-        assertThat(pages(AMPLE_BYTES).next("q", cursor, requestOf("named"), revision::answer, _ -> revision.answer()))
-                .isNotNull();
-    }
-
-    @Test
-    @KnownBug(value = "a pin's file is named for its token too", failsWith = "where release 0.2 looks")
-    void aCursorOutlastsARollback() throws Exception {
-        Answer answer = grown(LISTING, 1_000).answer();
-        String cursor = cursorOf(
-                pages(AMPLE_BYTES).first("q", answer, requestOf("named")).orElseThrow());
-
-        assertThat(files("." + PageCursor.parse(cursor).pinId()))
-                .as("the file where release 0.2 looks")
-                .isNotEmpty();
     }
 
     private static PageRequest requestOf(String owner) {
