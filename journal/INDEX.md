@@ -668,11 +668,16 @@
 - [A quick rolling restart repeated a page](bugs/0.4.0/rolling-restart-repeats-page.md)
 - [A rule on a maximum or minimum paged on a window's first records](bugs/0.4.0/rule-on-extreme-pages-falsely.md)
 - [A sliding rule paged for a blip](bugs/0.4.0/sliding-rule-pages-falsely.md)
+- [An alert ended although a missing site had records in its row](bugs/0.4.0/records-sent-ahead-hold-no-alert.md)
 
 ### clients and tests
 
 - [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
 - [The dashboard charted false dips, and failed on old ranges](bugs/0.4.0/dashboard-shows-parts-of-steps.md)
+
+### expiry and clocks
+
+- [The aged bench gave 410 for finals that should be kept](bugs/0.4.0/aged-bench-expires-owed-windows.md)
 
 ### floods and overload
 
