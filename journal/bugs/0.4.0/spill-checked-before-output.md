@@ -5,7 +5,7 @@ Area: floods and overload.
 **Found** when [the spill got checksums](../0.3.0/damaged-spill-changes-final.md#what-remains). A page was checked at its first use in each second, so one that was written out, damaged and read back within that second gave a wrong total.
 
 **Fix.** A wrong read does no harm until something leaves the process. So each access sets a bit for its page, after it has read. `SpillChecks.beforeOutput` checks the pages whose bits are set, and the node exits with 70 at damage.
-It is called before a turn's messages, a streamed HTTP reply, a write at the PostgreSQL port, a page to an Alertmanager, a pane, a cursor's file and a write to a hub's store.
+It is called before a turn's messages, a streamed HTTP reply, rows at the PostgreSQL port, a page to an Alertmanager, a pane, a cursor's file and a write to a hub's store.
 
 A page can change only by coming back from the disk. So a check holds until the process next reads from a disk, which Linux counts in `/proc/self/io` and as major faults. Without such reads an output checks nothing.
 

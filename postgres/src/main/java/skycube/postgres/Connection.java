@@ -9,7 +9,6 @@ import java.net.Socket;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import skycube.cube.SpillChecks;
 import skycube.postgres.protocol.ReplyWriter;
 import skycube.postgres.protocol.Request;
 import skycube.postgres.protocol.RequestReader;
@@ -47,7 +46,7 @@ final class Connection implements AutoCloseable {
         socket.setKeepAlive(true);
         channel = socket;
         in = new RequestReader(socket.getInputStream());
-        out = new ReplyWriter(SpillChecks.guarding(new TimedOutput(socket.getOutputStream())));
+        out = new ReplyWriter(new TimedOutput(socket.getOutputStream()));
     }
 
     InetAddress address() {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import skycube.app.http.Problem;
@@ -15,6 +16,7 @@ import skycube.app.security.AuditLog;
 import skycube.app.security.TokenGrant;
 import skycube.cube.Column;
 import skycube.cube.Schema;
+import skycube.cube.SpillChecks;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
@@ -29,6 +31,7 @@ import skycube.sql.SqlException;
 /** A hub's one-time SQL, as the PostgreSQL port asks it. A question there has no {@code from} and {@code to}, so its WHERE gives its span. */
 record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog audit) implements QueryBackend {
     private static final int MAX_NAMED_SITES = 20;
+    private static final int ROWS_PER_SPILL_CHECK = 256;
 
     private interface Work<T> {
         T run() throws InterruptedException;
@@ -75,7 +78,13 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
         Iterable<Row> rows = answer.rows()::iterator;
         Iterable<List<?>> values = () -> StreamSupport.stream(rows.spliterator(), false)
                 .<List<?>>map(row -> row.values().stream().map(Row.Value::shown).toList())
+                .gather(Gatherers.windowFixed(ROWS_PER_SPILL_CHECK))
+                .flatMap(some -> {
+                    SpillChecks.beforeOutput();
+                    return some.stream();
+                })
                 .iterator();
+        SpillChecks.beforeOutput(); // An answer without rows may rest on the spill too.
         return new Answer(typed.columns(), values, answer.rows().memoryBytes(), shortfall(answer), remark(answer));
     }
 
