@@ -1,6 +1,9 @@
 package skycube.lab.sim.world;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -185,6 +188,11 @@ public final class SimulatedHub {
     public Optional<Hub> serving() {
         return Optional.ofNullable(hub)
                 .filter(it -> machine.isRunning() && it.waitingFor().isEmpty());
+    }
+
+    /** All that the running hub keeps reachable, without its disk. Its windows are the instances of their classes. */
+    public HeapSizeEstimator heap() {
+        return HeapSizeEstimator.of(List.of(requireNonNull(hub)));
     }
 
     public boolean hearsOtherHub() {

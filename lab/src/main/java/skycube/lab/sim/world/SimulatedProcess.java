@@ -17,6 +17,7 @@ public final class SimulatedProcess {
     private final SplittableRandom random;
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
     private Executor turns = Runnable::run;
+    private Executor tasks = Runnable::run;
     private String name;
     private @Nullable Endpoint endpoint;
     private int life;
@@ -24,6 +25,7 @@ public final class SimulatedProcess {
     private long skewMillis;
     private boolean paused;
     private boolean dark;
+    private boolean pollsAfterEachMessage = true;
 
     /** @param name as its certificate has it: the hub's, or the site's */
     SimulatedProcess(String name, VirtualTimeScheduler timeline, SplittableRandom random) {
@@ -67,6 +69,16 @@ public final class SimulatedProcess {
         turns = meter;
     }
 
+    /** The same for each task that the process leaves to its other threads. */
+    public void meterTasks(Executor meter) {
+        tasks = meter;
+    }
+
+    /** From now on one poll takes all the messages of 50 ms, as in a busy process. More peers then make no more turns. */
+    public void pollAtFixedRate() {
+        pollsAfterEachMessage = false;
+    }
+
     public void pause() {
         paused = true;
     }
@@ -105,18 +117,22 @@ public final class SimulatedProcess {
 
     /** Stands for other threads: most tasks start soon, a few much later, and so not in order. */
     Executor executor() {
-        return task -> post(random.nextInt(random.nextInt(50) == 0 ? 300 : 10), task);
+        return task -> post(random.nextInt(random.nextInt(50) == 0 ? 300 : 10), () -> tasks.execute(task));
     }
 
     /** One turn of the endpoint's loop: the call, then a poll. */
     void turn(long delayMillis, Consumer<Endpoint> call) {
+        turn(delayMillis, call, pollsAfterEachMessage);
+    }
+
+    private void turn(long delayMillis, Consumer<Endpoint> call, boolean polls) {
         post(delayMillis, () -> {
             if (endpoint instanceof Endpoint running) {
                 turns.execute(() -> {
                     call.accept(running);
-                    do {
+                    for (boolean isDue = polls; isDue; isDue = !paused && running.hasWork()) {
                         running.poll(now());
-                    } while (!paused && running.hasWork());
+                    }
                 });
             }
         });
@@ -134,6 +150,6 @@ public final class SimulatedProcess {
     }
 
     private void tick() {
-        turn(POLL_MILLIS, _ -> tick());
+        turn(POLL_MILLIS, _ -> tick(), true);
     }
 }

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skycube.hub.model.Store;
 import skycube.lab.sim.world.FileBackedSite;
+import skycube.lab.sim.world.HeapSizeEstimator;
 import skycube.lab.sim.world.SimulatedHub;
 
 /**
@@ -89,7 +90,7 @@ record Measurement(Map<ResourceGrowthGauge, Long> values, Map<String, Long> hold
     }
 
     private long measureHeap(String node, List<Object> roots) {
-        Map<String, Long> census = HeapSizeEstimator.of(roots);
+        Map<String, Long> census = HeapSizeEstimator.of(roots).bytesByHolder();
         census.forEach((holder, bytes) -> holders.put(node + holder, bytes));
         return census.values().stream().mapToLong(Long::longValue).sum();
     }

@@ -1,4 +1,4 @@
-package skycube.lab.sim.year;
+package skycube.lab.sim.world;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * of libraries, and goes through the JDK's collections by their interfaces. It stops at the simulator's own objects and
  * at the JDK's other classes, and does not see static fields.
  */
-final class HeapSizeEstimator {
+public final class HeapSizeEstimator {
     private static final int HEADER_BYTES = 16;
     private static final int FIELD_BYTES = 8;
     private static final int ENTRY_BYTES = 32;
@@ -35,14 +35,26 @@ final class HeapSizeEstimator {
 
     private HeapSizeEstimator() {}
 
-    /** Returns the bytes by the field through which they were first reached. A record's parts count for its holder. */
-    static Map<String, Long> of(List<Object> roots) {
+    public static HeapSizeEstimator of(List<Object> roots) {
         var census = new HeapSizeEstimator();
         roots.forEach(root -> census.reach(root, "root"));
         while (census.waiting.poll() instanceof Reached(Object object, String holder)) {
             census.bytesByHolder.merge(holder, HEADER_BYTES + census.visit(object, holder), Long::sum);
         }
-        return census.bytesByHolder;
+        return census;
+    }
+
+    /** Returns the bytes by the field through which they were first reached. A record's parts count for its holder. */
+    public Map<String, Long> bytesByHolder() {
+        return bytesByHolder;
+    }
+
+    public long bytes() {
+        return bytesByHolder.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public long instancesOf(Class<?> type) {
+        return seen.stream().filter(type::isInstance).count();
     }
 
     private void reach(@Nullable Object object, String holder) {
