@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The parent's end of one child. One thread at a time talks to it, and any thread may kill it. */
 final class ChildProcess {
     private static final long START_SECONDS = 60;
+    private static final Pattern DATA_SIZE = Pattern.compile("VmData:\\s*(\\d+) kB");
 
     final DataInputStream in;
     final DataOutputStream out;
@@ -62,6 +65,16 @@ final class ChildProcess {
 
     boolean isAlive() {
         return process.isAlive();
+    }
+
+    /** The memory that counts against the kernel's limit. It includes what the child has freed but not unmapped. It is 0 once the child has ended. */
+    long mappedBytes() {
+        try {
+            Matcher size = DATA_SIZE.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
+            return size.find() ? Long.parseLong(size.group(1)) << 10 : 0;
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** The handle only sends the signal. The process's own method would also wait for a thread that is writing to the pipe. */

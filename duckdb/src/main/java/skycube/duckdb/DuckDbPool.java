@@ -157,6 +157,11 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
         return largeStatements;
     }
 
+    /** A child keeps much of what a statement has freed. Beyond the slack, that would be missing from the next session's memory. */
+    boolean hasRoomForAnotherSession(ChildProcess child) {
+        return child.mappedBytes() <= Limits.SLACK_BYTES;
+    }
+
     void giveBack(ChildProcess child) {
         idle.addFirst(new Idle(child, System.nanoTime()));
         idleCount.release();

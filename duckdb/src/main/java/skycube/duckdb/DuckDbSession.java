@@ -157,7 +157,7 @@ public final class DuckDbSession implements AutoCloseable {
         } catch (DuckDbException _) {
             isChildSpoilt = true;
         }
-        if (isDecided.compareAndSet(false, true) && !isChildSpoilt) {
+        if (isDecided.compareAndSet(false, true) && !isChildSpoilt && pool.hasRoomForAnotherSession(child)) {
             pool.giveBack(child);
         } else {
             pool.discard(child);

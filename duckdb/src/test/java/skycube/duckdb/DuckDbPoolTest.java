@@ -134,6 +134,21 @@ class DuckDbPoolTest {
         }
     }
 
+    /** Each statement fits into a new child. What the first two leave mapped would not let the third fit. */
+    @Test
+    void theMemoryOfEarlierSessionsDoesNotCountAgainstTheNext() throws Exception {
+        try (var pool = new DuckDbPool(DuckDbPool.Limits.of(1))) {
+            for (String sql : List.of(
+                    "SELECT count(DISTINCT range) FROM range(6000000)",
+                    "SELECT length(repeat('x', 200000000))",
+                    "SELECT length(repeat('x', 300000000))")) {
+                try (var session = pool.open(LONG_ENOUGH, () -> false)) {
+                    assertThat(session.query(sql)).as(sql).hasSize(1);
+                }
+            }
+        }
+    }
+
     @Test
     void aSessionIsKilledWhenItsTimeIsUpOrNobodyWaits() throws Exception {
         try (var session = POOL.open(300, () -> false)) {
