@@ -54,7 +54,7 @@ The comparison of the drivers with a real PostgreSQL happened to run on a whole 
 
 - PostgreSQL takes a pattern's longest match, and RE2 the first. `RegularExpression` refuses the kinds in which we know them to differ. That is a rule of thumb, and no proof.
 - Nulls' order, ties, division by zero and the place of a percentile are Skycube's own, by its promises. PostgreSQL takes the 8th of 100 values for 0.07, since it multiplies doubles.
-- A statement that names the catalog or the session has a translator of its own, and is not translated by this one.
+- Where a value's type cannot be told, as for a name that two tables have with different types, `round` and a cast to an integer take DuckDB's rule for a tie.
 
 ## Cost
 

@@ -87,6 +87,7 @@ class DialectTest {
                 "SELECT regexp_replace(domain, '[0-9]+$', 'x'), string_split(domain, '.')[-1] FROM requests",
                 "FROM requests\nSELECT * EXCLUDE (ts), list_transform([1], x -> x + 1), {'a': 1}.a, domain.trim('d')",
                 "SELECT 1 FROM requests WHERE ts >= now() - INTERVAL 1 HOUR AND regexp_matches(domain, '\\bd')",
+                "SELECT generate_series, t.generate_series FROM generate_series(1, 3) t",
                 "SELECT main.timezone(domain, ts), main.format('{}', 1), 1_000 FROM requests"
             })
     void whatBothReadAlikeOrOnlyDuckDbReadsIsPassedOnAsItIs(String sql) {
@@ -108,11 +109,20 @@ class DialectTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             count(*) / 60; a::numeric / b
             floor(29::numeric / count(*) * 100); Multiply first
+            domain LIKE ANY(ARRAY['a%']); a LIKE for each
             max(ts) AT TIME ZONE 'BST'; Europe/London
             """)
     void aRefusalSaysWhatWorks(String value, String advice) {
         assertThatThrownBy(() -> translated("SELECT " + value + " FROM requests"))
                 .hasMessageContaining(advice);
+    }
+
+    @Test
+    void aStatementAboutRecordsAndTheCatalogIsToldWhyItsTableIsMissing() throws SQLException {
+        try (var connection = port.connect("")) {
+            assertThat(reply(connection, "SELECT pg_size_pretty(sum(bytes)) FROM requests"))
+                    .contains("cannot read records");
+        }
     }
 
     @Test

@@ -11,9 +11,12 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.ResultTable;
 import skycube.duckdb.TypedColumn;
+import skycube.postgres.dialect.QueryTranslator;
+import skycube.postgres.protocol.SqlState;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
 import skycube.postgres.text.TokenRewriteRule;
@@ -55,6 +58,7 @@ public record CatalogQuery(Statement statement) {
         TokenRewriteRule unqualified = CatalogSqlTranslator::unqualified;
         String plain = unqualified.apply(statement).text();
         String sql = Statement.allIn(plain).stream()
+                .flatMap(one -> Statement.allIn(QueryTranslator.aboutCatalogToDuckDb(one)).stream())
                 .map(one -> new CatalogSqlTranslator().apply(one).text())
                 .collect(joining(";"));
         String tables = CatalogTables.DEFINITIONS.entrySet().stream()
@@ -66,7 +70,15 @@ public record CatalogQuery(Statement statement) {
         CatalogTables.facts(readsRelations ? relations.get() : List.of(), settings).stream()
                 .filter(fact -> whole.contains(fact.name()))
                 .forEach(session::load);
-        return session.query(whole);
+        try {
+            return session.query(whole);
+        } catch (DuckDbException e) {
+            throw String.valueOf(e.getMessage()).matches("the table .* does not exist")
+                    ? SqlState.SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION.error(
+                            e.getMessage() + " in the catalog. A statement that names the catalog, or a function"
+                                    + " such as current_user or pg_size_pretty, cannot read records, lookups or answers")
+                    : e;
+        }
     }
 
     /** The values of the outermost SELECT. */

@@ -3,13 +3,12 @@ package skycube.postgres.catalog;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import skycube.duckdb.Quoting;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
 import skycube.postgres.text.TokenRewriteRule;
 
-/** Writes in DuckDB's SQL what statements about the catalog say in PostgreSQL's. */
+/** Writes the catalog's functions and types in DuckDB's SQL. */
 final class CatalogSqlTranslator implements TokenRewriteRule {
     /** What a call of each function becomes. A %s stands for its first argument. */
     static final Map<String, String> FUNCTIONS = Map.ofEntries(
@@ -87,10 +86,7 @@ final class CatalogSqlTranslator implements TokenRewriteRule {
 
     @Override
     public Optional<Replacement> at(Statement statement, int place) {
-        return call(statement, place)
-                .or(() -> cast(statement, place))
-                .or(() -> match(statement, place))
-                .or(() -> searchPath(statement, place));
+        return call(statement, place).or(() -> cast(statement, place)).or(() -> searchPath(statement, place));
     }
 
     private Optional<Replacement> call(Statement statement, int place) {
@@ -135,18 +131,5 @@ final class CatalogSqlTranslator implements TokenRewriteRule {
                         .anyMatch(token -> token.text().equals("'search_path'"))
                 ? Optional.of(new Replacement(end + 1, "IN ('public')"))
                 : Optional.empty();
-    }
-
-    /** In PostgreSQL a regular expression may match a part of the text, and in DuckDB it must match all of it. */
-    private static Optional<Replacement> match(Statement statement, int place) {
-        Token pattern = statement.at(place + 1);
-        return Stream.of("~", "!~", "~*", "!~*")
-                .filter(operator -> statement.has(place, operator) && pattern.kind() == Token.Kind.STRING)
-                .findFirst()
-                .map(operator -> new Replacement(
-                        place + 2,
-                        "%s ('(?s%s).*(?:' || %s || ').*')"
-                                .formatted(
-                                        operator.replace("*", ""), operator.endsWith("*") ? "i" : "", pattern.text())));
     }
 }

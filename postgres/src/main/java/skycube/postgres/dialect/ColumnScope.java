@@ -11,22 +11,29 @@ import org.jspecify.annotations.Nullable;
 final class ColumnScope {
     private final @Nullable ColumnScope outer;
     private final Function<String, Map<String, ValueType>> storedTables;
+    private final boolean isOfCatalog;
     private final Map<String, Map<String, ValueType>> definedTables = new HashMap<>();
     private final Map<String, ValueType> inputs = new HashMap<>();
     private final Map<String, ValueType> outputs = new HashMap<>();
 
     /** @param storedTables it gives the columns of the table with that name, or none */
-    ColumnScope(Function<String, Map<String, ValueType>> storedTables) {
-        this(null, storedTables);
+    ColumnScope(Function<String, Map<String, ValueType>> storedTables, boolean isOfCatalog) {
+        this(null, storedTables, isOfCatalog);
     }
 
-    private ColumnScope(@Nullable ColumnScope outer, Function<String, Map<String, ValueType>> storedTables) {
+    private ColumnScope(
+            @Nullable ColumnScope outer, Function<String, Map<String, ValueType>> storedTables, boolean isOfCatalog) {
         this.outer = outer;
+        this.isOfCatalog = isOfCatalog;
         this.storedTables = storedTables;
     }
 
     ColumnScope inner() {
-        return new ColumnScope(this, storedTables);
+        return new ColumnScope(this, storedTables, isOfCatalog);
+    }
+
+    boolean isOfCatalog() {
+        return isOfCatalog;
     }
 
     void defineTable(String name, Map<String, ValueType> columns) {

@@ -35,7 +35,7 @@ record ExpressionTranslator(ColumnScope scope) {
             case CALL -> Functions.translate(value);
             case CALL_WITH_CLAUSES -> Functions.withClauses(value);
             case CAST -> operands.size() == 1 ? Casts.translate(value) : value;
-            case OPERATOR -> operator(value, isWantedWhole);
+            case OPERATOR -> operator(value, isWantedWhole || scope.isOfCatalog());
             case QUERY, SYNTAX -> value;
         };
     }

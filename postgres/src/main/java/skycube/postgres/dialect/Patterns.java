@@ -13,6 +13,9 @@ final class Patterns {
     /** In PostgreSQL a backslash escapes the next character, and in DuckDB only after ESCAPE. Sites test a pattern without one most cheaply. */
     static Value like(Value test) {
         Value pattern = test.operand(1);
+        if (pattern.source().is(Expression.Form.CALL, "any|all|some")) {
+            throw test.refused("has a list of patterns; write a LIKE for each, with OR or AND between them");
+        }
         String text = pattern.text().orElse("\\_");
         if (test.operands().size() > 2 || pattern.isNull() || !text.contains("\\")) {
             return test;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.TypedColumn;
@@ -17,6 +18,11 @@ import skycube.postgres.text.Statement;
 public final class QueryTranslator {
     private static final String CLAUSES =
             "with|select|from|where|group|having|window|qualify|order|limit|offset|values";
+    private static final String FUNCTIONS_OF_ONE_COLUMN = "generate_series|unnest|regexp_split_to_table";
+    /** The parser takes them for names. */
+    private static final String WORDS_AFTER_TABLE =
+            "cross|inner|left|right|full|natural|semi|anti|asof|positional|(un)?pivot|tablesample";
+
     private static final Expression NOTHING = Expression.leaf(Form.SYNTAX, "", List.of());
 
     private final List<Expression> parts;
@@ -26,7 +32,7 @@ public final class QueryTranslator {
     private final Map<Integer, Value> translated = new HashMap<>();
     private final ColumnScope definitions;
     private final ColumnScope firstSelect;
-    private ValueType firstColumn = ValueType.UNTYPED;
+    private final SelectedColumns selected = new SelectedColumns();
 
     private QueryTranslator(Expression query, ColumnScope outer) {
         parts = query.parts();
@@ -49,13 +55,25 @@ public final class QueryTranslator {
      */
     public static String toDuckDb(Statement statement, Function<String, List<TypedColumn>> tables) {
         var known = new HashMap<String, Map<String, ValueType>>();
-        var scope = new ColumnScope(name -> known.computeIfAbsent(
-                name,
-                _ -> tables.apply(name).stream()
-                        .collect(toMap(
-                                TypedColumn::name,
-                                column -> ValueType.of(PgType.of(column.type())),
-                                (_, _) -> ValueType.UNKNOWN))));
+        return toDuckDb(
+                statement,
+                new ColumnScope(
+                        name -> known.computeIfAbsent(
+                                name,
+                                _ -> tables.apply(name).stream()
+                                        .collect(toMap(
+                                                TypedColumn::name,
+                                                column -> ValueType.of(PgType.of(column.type())),
+                                                (_, _) -> ValueType.UNKNOWN))),
+                        false));
+    }
+
+    /** For a statement about the catalog. Only PostgreSQL's clients write those, so a quotient of integers is whole. */
+    public static String aboutCatalogToDuckDb(Statement statement) {
+        return toDuckDb(statement, new ColumnScope(_ -> Map.of(), true));
+    }
+
+    private static String toDuckDb(Statement statement, ColumnScope scope) {
         return translate(ExpressionParser.parse(statement.withPlainTokens()), scope)
                 .sql();
     }
@@ -70,7 +88,7 @@ public final class QueryTranslator {
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();
-        return Value.of(query, operands).typed(firstColumn == ValueType.UNTYPED ? ValueType.UNKNOWN : firstColumn);
+        return Value.of(query, operands).typed(selected.firstType());
     }
 
     private void translateSelect(int start, int end, ColumnScope scope) {
@@ -81,12 +99,23 @@ public final class QueryTranslator {
         }
         for (int place = start; place < end; place++) {
             boolean isColumn = clauses.get(place).equals("select");
+            if (at(place).is(Form.SYNTAX, "select")) {
+                selected.beginRow();
+            }
             if (isColumn && at(place).name().equals("*")) {
                 scope.passInputsOn();
+                selected.forgetPlaces();
+            }
+            if (at(place).is(Form.SYNTAX, "by") && at(place - 1).is(Form.SYNTAX, "union|all")) {
+                selected.forgetPlaces();
             }
             if (at(place).form() != Form.SYNTAX && !translated.containsKey(place)) {
                 Value value = new ExpressionTranslator(scope).translate(at(place));
                 translated.put(place, isColumn ? asColumn(value, place, scope) : value);
+                if (clauses.get(place).equals("values")) {
+                    selected.beginRow();
+                    value.operands().forEach(column -> selected.add("", column.type()));
+                }
             }
         }
         if (!clauses.subList(start, end).contains("select")) {
@@ -105,24 +134,60 @@ public final class QueryTranslator {
     private void translateTable(int place, ColumnScope scope) {
         Expression table = at(place);
         Map<String, ValueType> columns = Map.of();
+        List<ValueType> types = List.of();
         if (table.form() == Form.QUERY) {
             var query = new QueryTranslator(table, scope);
             translated.put(place, query.result(table));
-            columns = query.firstSelect.outputs();
+            columns = query.selected.byName(query.firstSelect.outputs());
+            types = query.selected.types();
         } else if (table.form() == Form.NAME) {
             columns = scope.table(table.name());
+        } else if (aliasOfFunction(place).orElse(null) instanceof Expression alias) {
+            Value call = new ExpressionTranslator(scope).translate(table);
+            translated.put(
+                    place,
+                    call.spelled("(FROM %s AS %2$s(%2$s))"
+                            .formatted(call.sql().strip(), alias.text().strip())));
+            columns = Map.of(alias.name(), ValueType.UNKNOWN);
         }
         if (clauses.get(place).equals("with") && at(place - 1).is(Form.SYNTAX, "as|materialized")) {
             int name = place - 1;
             while (at(name).is(Form.SYNTAX, "as|not|materialized")) {
                 name--;
             }
-            // A name with a list of columns looks like a call. Those columns' types stay unknown.
-            definitions.defineTable(at(name).name(), at(name).form() == Form.NAME ? columns : Map.of());
-        } else if (at(place + 1).form() != Form.CALL
-                && !(at(place + 1).is(Form.SYNTAX, "as") && at(place + 3).form() == Form.GROUP)) {
-            scope.addInputs(columns);
+            definitions.defineTable(at(name).name(), renamed(columns, types, at(name)));
+        } else {
+            scope.addInputs(renamed(columns, types, at(at(place + 1).is(Form.SYNTAX, "as") ? place + 3 : place + 1)));
         }
+    }
+
+    /** @param list it names a table's columns anew if it looks like a call, as in {@code t(a, b)}, or is the parentheses after an alias */
+    private static Map<String, ValueType> renamed(
+            Map<String, ValueType> columns, List<ValueType> types, Expression list) {
+        if (list.form() != Form.CALL && list.form() != Form.GROUP) {
+            return columns;
+        }
+        var renamed = new HashMap<String, ValueType>();
+        List<Expression> names = list.operands();
+        for (int place = 0; place < names.size(); place++) {
+            renamed.put(names.get(place).name(), place < types.size() ? types.get(place) : ValueType.UNKNOWN);
+        }
+        return renamed;
+    }
+
+    /**
+     * In {@code FROM generate_series(1, 3) g}, PostgreSQL gives the alias to the column too. DuckDB names the column for the function,
+     * and {@code g} is a struct there. It is empty for a query that uses DuckDB's name.
+     */
+    private Optional<Expression> aliasOfFunction(int place) {
+        boolean hasAs = at(place + 1).is(Form.SYNTAX, "as");
+        boolean hasOnlyAlias = hasAs
+                ? at(place + 3).form() != Form.GROUP
+                : at(place + 1).form() == Form.NAME && !at(place + 1).is(Form.NAME, WORDS_AFTER_TABLE);
+        boolean isRenamed = hasOnlyAlias
+                && at(place).is(Form.CALL, FUNCTIONS_OF_ONE_COLUMN)
+                && parts.stream().noneMatch(part -> part.contains(name -> name.is(Form.NAME, FUNCTIONS_OF_ONE_COLUMN)));
+        return Optional.of(at(place + (hasAs ? 2 : 1))).filter(_ -> isRenamed);
     }
 
     /** Notes the column's type under its name. One without an alias keeps its text as its name, however it is translated. */
@@ -134,12 +199,12 @@ public final class QueryTranslator {
             return value;
         }
         Functions.requireOneValue(value);
-        firstColumn = firstColumn == ValueType.UNTYPED ? value.type() : firstColumn;
         Expression next = at(place + 1);
-        if (next.form() == Form.NAME || next.is(Form.SYNTAX, "as")) {
-            scope.addOutput(at(next.form() == Form.NAME ? place + 1 : place + 2).name(), value.type());
-        } else if (at(place).form() == Form.NAME) {
-            scope.addOutput(value.name(), value.type());
+        Expression name = next.is(Form.SYNTAX, "as") ? at(place + 2) : next.form() == Form.NAME ? next : at(place);
+        boolean isNamed = name.form() == Form.NAME || next.is(Form.SYNTAX, "as");
+        selected.add(isNamed ? name.name() : "", value.type());
+        if (isNamed) {
+            scope.addOutput(name.name(), value.type());
         } else if (!value.sql().equals(at(place).text())
                 && !at(place - 1).is(Form.SYNTAX, ":")
                 && next.is(Form.SYNTAX, CLAUSES + "|union|except|intersect|[,)]|")) {
