@@ -21,6 +21,16 @@ A page can change only by coming back from the disk. So a check holds until the 
 A write changes its page's checksum by a difference, so overwriting a damaged word does not hide the damage. A dropped slab stays mapped until its pages are checked, for a round at most.
 A check that meets a write of another thread is now repeated, since that thread no longer checks the page before it writes.
 
+**Cost.** One run of the referee's `flat-flood` on four cores of a busy machine passed, with answers at most 13.4 s stale. The flooded leader had 2 GB of spill, and read nothing from its disk.
+So a measuring build pretended, in every other 7 s, that it always had. The hubs did not spill, so their cost is not measured.
+
+| at that leader, over about 95 s each | checks | time in them | the longest |
+| --- | ---: | ---: | ---: |
+| no disk reads | 166 | 0.19 s | 38 ms |
+| a disk read before every output | 146 | 8.9 s | 435 ms |
+
+The table leaves out checks at first use. In a loop over 64 MB, three runs each in turn, a read took 4.3 to 5.3 ns before and 4.7 to 6.0 ns after. A random update took 93 to 107 ns before and 95 to 112 ns after.
+
 **What remains.** Damage that heals between two reads of the disk is not seen.
 
 **Tests.** `SpilledBytesTest` and `DamagedSpillOutputTest`.

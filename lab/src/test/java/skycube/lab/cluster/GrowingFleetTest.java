@@ -86,10 +86,17 @@ class GrowingFleetTest {
             cluster.node("s0-3").start();
             cluster.startOn(_ -> true, _ -> cutLink());
             cluster.awaitHealthy();
-            List.of("s0", "s1").forEach(site -> cluster.link(site).cut(false));
             Wait.until(since);
+            assertThat(postRecord(cluster, "s1", since).body().path("detail").asText())
+                    .contains("no hub has followed its log");
+            List.of("s0", "s1").forEach(site -> cluster.link(site).cut(false));
             save(cluster, "s0");
-            long to = save(cluster, "s1") + Span.SLICE_MILLIS;
+            long time = System.currentTimeMillis();
+            Wait.until(
+                    "a receipt at the new site",
+                    PATIENCE,
+                    () -> postRecord(cluster, "s1", time).isOk());
+            long to = Span.sliceOf(System.currentTimeMillis()) + Span.SLICE_MILLIS;
             newSite.put("until", System.currentTimeMillis() + 3_600_000);
             Wait.until("the retirement", PATIENCE, () -> apply("site", "s1").matches("(?s)The fleet has .* until .*"));
 
@@ -172,10 +179,14 @@ class GrowingFleetTest {
     /** Returns the start of the slice in which the record is booked. */
     private static long save(Cluster cluster, String site) throws Exception {
         long now = System.currentTimeMillis();
-        NodeHttpClient.Reply receipt =
-                post(cluster.clients().ingestAt(site).getFirst(), "/v1/records", "x-ndjson", RECORD.formatted(now));
+        NodeHttpClient.Reply receipt = postRecord(cluster, site, now);
         assertThat(receipt.status()).as("%s", receipt.body()).isEqualTo(200);
         return Span.sliceOf(Math.max(now, receipt.body().get("sealed_before").asLong()));
+    }
+
+    private static NodeHttpClient.Reply postRecord(Cluster cluster, String site, long time)
+            throws IOException, InterruptedException {
+        return post(cluster.clients().ingestAt(site).getFirst(), "/v1/records", "x-ndjson", RECORD.formatted(time));
     }
 
     private static JsonNode awaitFinal(NodeHttpClient hub, long from, long to) throws Exception {
