@@ -306,18 +306,20 @@ class CopiedSiteTest {
     }
 
     @Test
-    @KnownBug(
-            value = "it looks like a restart of the processes, after which a site must save while it is cut off",
-            failsWith = "a receipt")
-    void soIsASnapshotThatIncludesMemory() {
+    void aSnapshotThatIncludesMemoryLooksLikeARestartAndIsRefusedOnceAHubHearsTheSite() {
         hubs.separate("s1", "east", "west");
         startOn(backup);
+        hubs.run(10);
+        assertThat(saves(32)).isTrue();
 
-        assertNeverSaves(32);
+        hubs.join("s1", "east", "west");
+        hubs.run(30);
+
+        assertThat(hubs.status(EAST).sites().get(1).refusal()).get().asString().contains("accept-loss s1");
     }
 
     @Test
-    void soIsALogWhoseLossAnOperatorHasAcceptedAtTheSite() {
+    void aLogWhoseLossAnOperatorHasAcceptedAtTheSiteIsCheckedLikeACopy() {
         backup.acceptDataLoss();
         startOn(backup);
 

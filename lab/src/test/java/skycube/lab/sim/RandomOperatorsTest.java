@@ -41,6 +41,7 @@ class RandomOperatorsTest {
                         .flatMap(outcome -> outcome.scenario().actions().stream())
                         .map(OperatorAction::kind))
                 .contains(OperatorAction.Kind.values());
+        assertThat(outcomes).anyMatch(outcome -> outcome.diary().toString().contains("refounds the cluster"));
     }
 
     @Test

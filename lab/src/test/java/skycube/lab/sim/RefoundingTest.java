@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.SiteLocation;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.wire.ClusterLayout;
+import skycube.wire.FleetSite;
 
 /** A quorum of the sites is lost, and the survivors become a new cluster. Times are seconds into the simulation. */
 @Execution(CONCURRENT)
@@ -168,6 +171,22 @@ class RefoundingTest {
 
         assertIsFinalWithout(hubs.answer(hub, "all", 50), "s1", "s2");
         assertThat(hubs.hub(EAST).fleet()).isEqualTo(hubs.hub(WEST).fleet());
+    }
+
+    @Test
+    void aClusterThatHasLostItsOnlySiteGoesOnWithANewOne() {
+        TwoHubs hubs = cluster(1);
+        hubs.refound(40, "s0");
+        hubs.run(30);
+        var added = new ClusterLayout.Site(new SiteLocation("n0", "r0"), "east", at(100), Long.MAX_VALUE);
+
+        hubs.world().addSite(added, TopologyEdits.with(hubs.world().layout(), added));
+        hubs.call(EAST, (hub, now) -> hub.putSite(FleetSite.of(added), now));
+        hubs.runUntil(160);
+
+        assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("n0");
+        assertIsFinalWithout(hubs.answer(WEST, "all", 130), "s0");
+        assertThat(hubs.answer(WEST, "all", 130).sites()).hasSize(1);
     }
 
     @Test

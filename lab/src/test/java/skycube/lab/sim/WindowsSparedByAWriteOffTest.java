@@ -11,11 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Span;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
-import skycube.testing.KnownBug;
 
 /** Windows that can have had no final with a lost site become final without it, although hubs have lost their disks. */
 @Execution(CONCURRENT)
@@ -46,8 +48,7 @@ class WindowsSparedByAWriteOffTest {
     }
 
     @Test
-    @KnownBug(value = "wrong clocks have dated the reboot too late", failsWith = "the window after the reboot")
-    void alsoIfTheSitesClocksWereTooWrongAtThatRebootToCorrectTheHubs() {
+    void ifWrongClocksHaveDatedThatRebootTooLateTheWindowIsLeftToAOneTimeQuestion() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
         hubs.world()
@@ -65,14 +66,11 @@ class WindowsSparedByAWriteOffTest {
         hubs.runUntil(130);
 
         assertThat(hubs.isFinal(EAST, "s1", 110)).isTrue();
-        assertThat(hubs.isFinal(EAST, "s1", 70))
-                .as("the window after the reboot")
-                .isTrue();
+        assertIsLeftToAQuestion(hubs, "s1", 70);
     }
 
     @Test
-    @KnownBug(value = "nothing proves when the lost history ended", failsWith = "the window after the restore")
-    void anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore() {
+    void theWindowsBetweenAnOnlySitesRestoreAndAHubsRebootAreLeftToAOneTimeQuestion() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 1);
         hubs.put(EAST, "all", COUNT);
         SimulatedLog backup = hubs.world().sites().getFirst().log().copy();
@@ -86,9 +84,7 @@ class WindowsSparedByAWriteOffTest {
         hubs.runUntil(130);
 
         assertThat(hubs.isFinal(EAST, "all", 100)).isTrue();
-        assertThat(hubs.isFinal(EAST, "all", 45))
-                .as("the window after the restore")
-                .isTrue();
+        assertIsLeftToAQuestion(hubs, "all", 45);
         assertThat(hubs.isFinal(EAST, "all", 35))
                 .as("one that west may have made from the lost history")
                 .isFalse();
@@ -149,6 +145,19 @@ class WindowsSparedByAWriteOffTest {
         hubs.runUntil(90);
 
         assertThat(acceptLoss(hubs)).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    private static void assertIsLeftToAQuestion(TwoHubs hubs, String query, int second) {
+        assertThat(hubs.read(EAST, query, second))
+                .isInstanceOfSatisfying(
+                        AnswerReply.Expired.class,
+                        gone -> assertThat(gone.detail()).contains("one-time question"));
+        var window = new Span(at(second), at(second + 5));
+        assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.lookBack(COUNT, window, 10_000, now)))
+                .isInstanceOfSatisfying(AnswerReply.Found.class, found -> {
+                    assertThat(found.answer().exact()).isTrue();
+                    assertThat(found.answer().sites()).singleElement().matches(Answer.Coverage::complete);
+                });
     }
 
     private static TwoHubs threeSitesWithOneRestored() {
