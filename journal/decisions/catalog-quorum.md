@@ -30,6 +30,7 @@ change also takes the other hub or every site, and a removed hub keeps its entri
 ## Cost
 
 - A hub without a quorum takes no change. That includes a cluster whose only site is away.
+- A client that adds queries one after another waits two to five times as long ([the figures](../runs/catalog-quorum-checks.md)).
 - A ballot takes five round trips in place of three. If a large lookup is crossing the links just then, it waits until a quorum has that, and so do finals.
 - A change that got 503 after it was made can still take effect later. So a `DELETE` that was never repeated can remove a query for which a later `PUT` got 200.
   A query that got 503 can also return after its lookup's old version was cleared away, and then has no answers. 0.3 ruled out some of these cases, by waiting for every site.

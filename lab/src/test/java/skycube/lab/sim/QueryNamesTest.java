@@ -52,7 +52,7 @@ class QueryNamesTest {
         clash();
         hubs.reconnect(EAST);
 
-        hubs.interruptDeletion("q", "west", "s0", "s1", "s2");
+        hubs.interruptDeletion("q", "s0", "s1", "s2");
         assertThat(delete(EAST, "q")).as("while no quorum has it").isEqualTo(UNCONFIRMED);
         hubs.reconnect(EAST);
 

@@ -65,7 +65,7 @@ class RemovedNodesEntriesTest {
     @Test
     void aHubThatIsAddedAgainDoesNotDeleteAQueryThatWasAcknowledgedSince() {
         hubs.put(EAST, "q", COUNT);
-        hubs.interruptDeletion("q", "west", "s0", "s1", "s2");
+        hubs.interruptDeletion("q", "s0", "s1", "s2");
         hubs.askToRemoveOtherAt(WEST);
         hubs.run(40);
         assertThat(hubs.put(WEST, "q", COUNT)).isInstanceOf(Registered.class);
@@ -96,7 +96,7 @@ class RemovedNodesEntriesTest {
         hubs.put(EAST, "q", COUNT);
         hubs.run(5);
         hubs.cut(WEST, "s0");
-        hubs.interruptDeletion("q", "west", "s1", "s2");
+        hubs.interruptDeletion("q", "s1", "s2");
         assertThat(hubs.world().sites().getFirst().catalog().live()).isEmpty();
         loseEastsDiskAndWriteOffS0();
         assertThat(hubs.put(WEST, "q", COUNT)).isInstanceOf(Registered.class);

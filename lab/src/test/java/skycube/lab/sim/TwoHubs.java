@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -282,27 +283,23 @@ final class TwoHubs {
         return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Cuts the hub's links to those nodes once it has made the change, and before they have it. Returns the reply. */
-    <T> T interrupt(
-            int hub, BiFunction<Hub, Now, CompletableFuture<T>> change, BooleanSupplier isMade, String... others) {
-        CompletableFuture<T> reply =
-                change.apply(hub(hub), machine(hub).machine().now());
-        for (int millis = 0; millis < 10_000 && !isMade.getAsBoolean(); millis++) {
-            world.timeline().runFor(1);
-        }
-        cut(hub, others);
-        return call(hub, (_, _) -> reply);
-    }
-
-    /** Interrupts the deletion of that query at east, which must be answered with 503. */
-    void interruptDeletion(String name, String... others) {
+    /** Deletes that query at east, and cuts east's links to west and to those sites just before the deletion would cross them. */
+    void interruptDeletion(String name, String... sites) {
         var id = OptionalLong.of(hub(EAST).definition(name).orElseThrow().id());
-        assertThat(this.<DeletionResult>interrupt(
-                        EAST,
-                        (hub, now) -> hub.delete(name, id, now),
-                        () -> hub(EAST).definition(name).isEmpty(),
-                        others))
-                .isEqualTo(DeletionResult.UNCONFIRMED);
+        var isCut = new AtomicBoolean();
+        world.network().addTap((_, _, _, _) -> {
+            if (!isCut.get() && hub(EAST).definition(name).isEmpty()) {
+                isCut.set(true);
+                cut(EAST, "west");
+                cut(EAST, sites);
+            }
+        });
+
+        DeletionResult reply = call(EAST, (hub, now) -> hub.delete(name, id, now));
+
+        assertThat(reply).isEqualTo(DeletionResult.UNCONFIRMED);
+        assertThat(hub(EAST).definition(name)).isEmpty();
+        assertThat(hub(WEST).definition(name)).isPresent();
     }
 
     void cutOff(int hub) {
