@@ -9,11 +9,9 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | A stream with outer SQL lacked three finals for over 15 s, under overload. Four reads were answered after a 410 at the same hub, with right rows. A copy from the other hub or an emptied disk would rightly do that, but the run was not kept |
 | SQL | A sound query of 0.2.0 can be suspended, such as `row_number() OVER ()` over a sorted subquery |
 | SQL | DISTINCT ON with an ORDER BY of its own breaks ties by all columns, as the manual says. DuckDB keeps a subquery's order there |
-| tests | `RegionDoubtTracker` goes partly by the hub's own word, and excuses `missing` during a vote that never ends |
-| hubs | After a restore that lost only the last seals, in a cluster without queries, one hub refused the site while the other followed it. `accept-loss` at the second said that it had seen no loss |
 | sites | After a one-way cut and a power cut of both hubs, on starved cores, a site sent about 30 kB a minute for two minutes, with 1 MB of backlog and a free link. A lighter run did not show it |
 | hubs | On starved cores, a hub stayed 503 for over 120 s in three runs, twice while it copied finals |
-| sites | If each node's copy of a record file is damaged at another place, the site needs `accept-data-loss`. The repair copies only whole files |
+| hubs | After power cuts of the hubs on starved cores, about 45 large windows were [not final within five minutes](runs/power-cuts.md). They became so after a restart without load |
 | sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
 | console | The console cannot filter by a value with a NUL |
@@ -24,4 +22,4 @@ the archive's wait in [refused-site-hides-loss](bugs/0.3.0/refused-site-hides-lo
 Tests of [copied-final-stays-gone](bugs/0.3.0/copied-final-stays-gone.md) and [stream-skips-withheld-final](bugs/0.3.0/stream-skips-withheld-final.md) on real processes did not hit their races.
 The last tightening of the simulator's judges, which a second reader had proposed, was not read again. Many fixes to the fleet were only read.
 
-**What has had no hunt since ace37b75:** OpenTelemetry's Collector, the systemd units, kills amid a hub's compaction, and lost unsynced writes at a site.
+**What has had no hunt since ace37b75:** OpenTelemetry's Collector, and the systemd units.
