@@ -63,6 +63,10 @@ record HubProcess(HttpServer http) {
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         var directory = new NodeInfoEndpoint(
                 hub, node::asHub, peer -> hub.fleet().site(peer).isEmpty());
+        var _ = loop.submit(now -> {
+            hub.pinToThisThread();
+            return now;
+        });
         loop.start(directory);
         FormatVersionGuard.start(node.data(), () -> hub.fleet().format());
         BusyHubHeartbeat.start(loop);

@@ -18,10 +18,6 @@ public final class HubThread {
         owner = Thread.currentThread();
     }
 
-    public void claim() {
-        check();
-    }
-
     /** @throws IllegalStateException if a worker's task calls it, or another thread than the pinned one */
     public void check() {
         if (IS_WORKER.get() || (owner instanceof Thread thread && thread != Thread.currentThread())) {
