@@ -59,6 +59,11 @@ public record Scenario(
                 : new ScenarioGenerator(seed).operated();
     }
 
+    /** The scenario that a seed stands for in a fleet of that size. It has nothing to do with {@link #of} that seed. */
+    public static Scenario ofFleet(long seed, int sites) {
+        return new ScenarioGenerator(seed, sites).largeFleet();
+    }
+
     /** An odd seed gives a leader another site's certificate. An even one empties all sites, and not the hubs. */
     public static Scenario slipped(long seed) {
         return new ScenarioGenerator(seed).slipped();

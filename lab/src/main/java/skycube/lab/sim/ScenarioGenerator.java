@@ -64,6 +64,10 @@ final class ScenarioGenerator {
     private static final List<Kind> NODE_CUTS =
             List.copyOf(EnumSet.range(Kind.CUT_LEADER_FROM_HUBS, Kind.CUT_LEADER_FROM_ONE_HUB));
 
+    private static final List<Kind> AT_SITES = FaultGenerator.USUAL_FAULTS.stream()
+            .filter(kind -> kind.part().isOfSite())
+            .toList();
+
     private final long seed;
     private final RandomChoices random;
     private final int sites;
@@ -110,6 +114,23 @@ final class ScenarioGenerator {
                         queryGenerator.question(queryGenerator.plain()),
                         queries.getFirst().question());
         return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults);
+    }
+
+    /** Lighter traffic than {@link #scenario} has, and besides its faults one more for every ten sites. */
+    Scenario largeFleet() {
+        var load = new TrafficSettings(
+                random.one(1, 4), random.one(3, 30, 300), random.one(0.0, 1.1), random.nextInt(4) == 0, 45);
+        var queries = new ArrayList<StandingQuery>();
+        for (int left = random.nextInt(2, 4); left > 0; left--) {
+            queries.add(queryGenerator.standing(queryGenerator.question(queryGenerator.plain()), queries.isEmpty()));
+        }
+        List<Fault> faults = faultGenerator.faults(false);
+        for (int left = sites / 10; left > 0; left--) {
+            faultGenerator.add(faultGenerator.draw(random.one(AT_SITES), 3_000, 20_000, 45_000), faults);
+        }
+        List<QueryModel> lookBacks =
+                random.nextInt(4) == 0 ? List.of(queries.getFirst().question()) : List.of();
+        return new Scenario(seed, sites, load, random.one(1 << 18, 64 << 20), queries, lookBacks, faults);
     }
 
     /** As {@link #scenario}, and besides single nodes lose their way to the hubs. */

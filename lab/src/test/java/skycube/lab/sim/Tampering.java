@@ -2,8 +2,8 @@ package skycube.lab.sim;
 
 import java.lang.reflect.Proxy;
 import java.lang.reflect.RecordComponent;
-import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -17,14 +17,23 @@ final class Tampering {
     private Tampering() {}
 
     /** A copy of the record, with its first component of that type replaced. */
-    @SuppressWarnings("unchecked")
     static <R extends Record, T> R replace(R record, Class<T> type, T value) {
+        return replaceFirst(record, component -> component.getType() == type, value);
+    }
+
+    /** A copy of the record, with its component of that name replaced. */
+    static <R extends Record> R replace(R record, String name, Object value) {
+        return replaceFirst(record, component -> component.getName().equals(name), value);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <R extends Record> R replaceFirst(R record, Predicate<RecordComponent> isMeant, Object value) {
         RecordComponent[] components = record.getClass().getRecordComponents();
         Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         Object[] values = Stream.of(components)
                 .map(component -> call(() -> component.getAccessor().invoke(record)))
                 .toArray();
-        values[List.of(types).indexOf(type)] = value;
+        values[Stream.of(components).map(isMeant::test).toList().indexOf(true)] = value;
         return (R) call(() -> record.getClass().getConstructor(types).newInstance(values));
     }
 

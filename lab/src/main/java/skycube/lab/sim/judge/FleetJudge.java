@@ -82,7 +82,10 @@ public final class FleetJudge {
         this.histories = histories;
         doubts = new HubDataLossTracker(world);
         permitted = TopologyValue.allOf(world.layout());
-        world.timeline().every(LOOK_MILLIS, this::look);
+        world.timeline().every(LOOK_MILLIS, () -> {
+            look();
+            Optional.ofNullable(newest).ifPresent(this::lookForQuorum);
+        });
     }
 
     /** The highest version that any hub has gone by. */
@@ -324,7 +327,6 @@ public final class FleetJudge {
             });
         }
         doubts.look(Optional.ofNullable(newest));
-        Optional.ofNullable(newest).ifPresent(this::lookForQuorum);
     }
 
     private void onVersion(Fleet fleet) {

@@ -54,6 +54,10 @@ public enum Promise {
     CHANGES_LAST,
     /** After any faults, an operator who follows the documents gets to the end of each procedure. */
     PROCEDURES_END,
+    /** From the design: a final answer is what the sites' reports add up to. */
+    FINALS_ARE_THE_REPORTED_TOTALS,
+    /** From the design: all that an answer rests on is synced before anybody can read it. */
+    ANSWERS_ARE_SYNCED_FIRST,
     /** From the design: no connection queues more than a few seconds of its usual capacity. */
     NO_QUEUE_GROWS,
     /** From the design: no fault makes a node's logic throw. */

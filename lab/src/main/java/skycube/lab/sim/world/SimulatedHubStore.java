@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import skycube.hub.model.Store;
 
-/** A hub's store that loses as much in a crash as {@link Store} allows. */
+/** A hub's store that loses as much in a crash as {@link Store} allows. Any thread may use it. */
 public final class SimulatedHubStore implements Store {
     private final TreeMap<byte[], byte[]> synced = new TreeMap<>(Arrays::compareUnsigned);
     private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
@@ -20,17 +20,21 @@ public final class SimulatedHubStore implements Store {
     private long writtenBytes;
 
     @Override
-    public byte @Nullable [] get(byte[] key) {
+    public synchronized byte @Nullable [] get(byte[] key) {
         return current.get(key);
     }
 
     @Override
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-        new TreeMap<>(under(prefix, current)).forEach(visitor);
+        copyUnder(prefix).forEach(visitor);
+    }
+
+    private synchronized SortedMap<byte[], byte[]> copyUnder(byte[] prefix) {
+        return new TreeMap<>(under(prefix, current));
     }
 
     @Override
-    public void write(List<Change> changes) {
+    public synchronized void write(List<Change> changes) {
         unsynced.add(List.copyOf(changes));
         apply(changes, current);
         for (Change change : changes) {
@@ -39,12 +43,12 @@ public final class SimulatedHubStore implements Store {
     }
 
     /** The keys and values of all puts since the hub started on this disk. */
-    public long writtenBytes() {
+    public synchronized long writtenBytes() {
         return writtenBytes;
     }
 
     @Override
-    public void sync() {
+    public synchronized void sync() {
         unsynced.forEach(changes -> apply(changes, synced));
         unsynced.clear();
     }
@@ -71,10 +75,18 @@ public final class SimulatedHubStore implements Store {
     }
 
     /** What would be found after a crash now: all that was synced, and the first few writes since. */
-    public SimulatedHubStore afterCrash(RandomGenerator random) {
+    public synchronized SimulatedHubStore afterCrash(RandomGenerator random) {
+        return withUnsyncedWrites(random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1));
+    }
+
+    /** What would be found after a crash that loses all that it may. */
+    public SimulatedHubStore afterWorstCrash() {
+        return withUnsyncedWrites(0);
+    }
+
+    private synchronized SimulatedHubStore withUnsyncedWrites(int kept) {
         var found = new SimulatedHubStore();
         found.synced.putAll(synced);
-        int kept = random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1);
         unsynced.subList(0, kept).forEach(changes -> apply(changes, found.synced));
         found.current.putAll(found.synced);
         return found;

@@ -7,14 +7,17 @@ import skycube.wire.ClusterLayout;
 
 /** A whole cluster on one thread. */
 public final class World {
+    /** A hub's turn for each message of so many sites would take most of a run's time. */
+    private static final int SITES_OF_A_BUSY_HUB = 50;
+
     private final ClusterLayout layout;
     private final VirtualTimeScheduler timeline = new VirtualTimeScheduler();
     private final SplittableRandom random;
-    private final TestHooks seams;
     private final Network network;
     private final List<SimulatedHub> hubs;
     private final List<SimulatedSite> sites = new ArrayList<>();
     private final long memoryBytes;
+    private TestHooks seams;
 
     /** @param memoryBytes for each cube, uplink and hub; a small one makes them evict and load again */
     public World(ClusterLayout layout, long memoryBytes, SplittableRandom random, TestHooks seams) {
@@ -41,6 +44,9 @@ public final class World {
                 .map(name -> new SimulatedHub(this, name, memoryBytes))
                 .toList();
         started.forEach(site -> sites.add(new SimulatedSite(this, site, layout, memoryBytes)));
+        if (started.size() >= SITES_OF_A_BUSY_HUB) {
+            hubs.forEach(hub -> hub.machine().pollAtFixedRate());
+        }
         hubs.forEach(hub -> timeline.after(random.nextInt(500), hub::start));
     }
 
@@ -67,6 +73,11 @@ public final class World {
 
     public TestHooks seams() {
         return seams;
+    }
+
+    /** The hubs and uplinks that start from now on get those hooks. */
+    public void setSeams(TestHooks next) {
+        seams = next;
     }
 
     public Network network() {
