@@ -74,6 +74,7 @@
 - [A bench on a cluster that is days old](decisions/aged-bench.md)
 - [A catalog of bounded size, and messages that stopped nodes](decisions/catalog.md)
 - [Judging a run that no machine can hold](decisions/lab.md)
+- [Tests for the faults that a rebuilt hub could bring](decisions/tests-for-the-hubs-rebuild.md)
 - [The simulator, and what it found](decisions/simulator.md)
 - [Two checks of the recorded histories](decisions/history-checks.md)
 - [What a site keeps while another site or a hub is away](decisions/retained-totals.md)
@@ -105,12 +106,12 @@
 - [Changing a large catalog](decisions/catalog-changes.md)
 - [Changing a site's region](decisions/regions.md)
 - [Cursors that last 30 s, in bounded memory](decisions/cursors.md)
-- [Cutting the hub into parts](decisions/hub-seams.md)
 - [From a decoded frame to the merged totals](decisions/numbered-postings.md)
 - [One description of the fleet](decisions/fleet.md)
 - [Parsing the dialect, and evaluating it over bounds](decisions/sql.md)
 - [Quotas by admission](decisions/quotas.md)
 - [Replacing certificates while the cluster runs](decisions/certificates.md)
+- [Seams for the hub's rebuild](decisions/hub-seams.md)
 - [Sliding windows from panes](decisions/sliding-panes.md)
 - [Sorting and searching an answer at the node](decisions/sorting-at-the-node.md)
 - [Sums beyond 2^63, and the last bit of avg](decisions/large-sums.md)
@@ -163,6 +164,7 @@
 - [Following the documents, exactly and with one slip](runs/operator-checks.md)
 - [Ninety minutes under load and random faults](runs/soak.md)
 - [One table of rules, faults and pages](runs/pages-of-each-rule.md)
+- [Power cuts that lose unsynced writes](runs/power-cuts.md)
 - [Runs against the time limits](runs/time-limit-runs.md)
 - [Runs of the first releases](runs/runs-of-the-first-releases.md)
 - [Six, twenty, sixty sites: what broke at each step](runs/sixty-sites.md)
@@ -178,6 +180,10 @@
 - [What new seeds found after the sites began to vote](runs/new-seeds-after-the-vote.md)
 - [What the fixes for 0.3.0 cost in a steady state](runs/cost-of-the-fixes.md)
 - [What was kept of the work that did not land](runs/recovered-work.md)
+
+### the hub
+
+- [Checks of the catalog's quorum](runs/catalog-quorum-checks.md)
 
 ## bugs/0.1.0
 
@@ -661,6 +667,7 @@
 ### SQL
 
 - [A lookup's row that looked empty had a null key](bugs/0.4.0/lookup-rows-that-look-empty.md)
+- [One statement's memory made the next one fail](bugs/0.4.0/child-keeps-freed-memory.md)
 
 ### alerts
 
@@ -689,6 +696,10 @@
 - [An unnamed retry cannot be told from an equal batch](bugs/0.4.0/unnamed-retry-examined.md)
 - [Some errors of OTLP were not in OTLP's form](bugs/0.4.0/otlp-errors-are-no-status.md)
 - [Three copies that were damaged in different places were all given up](bugs/0.4.0/every-copy-damaged.md)
+
+### the hub
+
+- [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
 
 ### the shipper and formats
 

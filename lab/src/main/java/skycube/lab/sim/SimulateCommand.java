@@ -26,6 +26,7 @@ import skycube.lab.sim.year.LongRunSettings;
         name = "simulate",
         description = "Runs whole clusters on a virtual clock, through random faults, and checks every promise.")
 public final class SimulateCommand implements Subcommand, Callable<Integer> {
+    private static final int MOST_SITES = 1_000;
     private static final Pattern SEEDS = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
 
     @Option(
@@ -60,6 +61,12 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--panes", description = "Asks sliding listings, which the sites report by panes.")
     private boolean panes;
 
+    @Option(
+            names = "--sites",
+            paramLabel = "N",
+            description = "Draws other scenarios, with that many sites. A seed of 100 takes about 1 GB.")
+    private @Nullable Integer sites;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -83,6 +90,10 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
         if (operators ? slips || leases : slips && leases) {
             throw new CommandFailure("give at most one of --operators, --slips and --leases");
+        }
+        if (sites != null && (sites < 1 || sites > MOST_SITES || operators || slips)) {
+            throw new CommandFailure(
+                    "--sites takes 1 to " + MOST_SITES + ", and goes with neither --operators nor --slips");
         }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
@@ -111,7 +122,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private int runFor(int count) throws IOException {
-        if (count < 360 || operators || slips || leases || trace) {
+        if (count < 360 || operators || slips || leases || trace || sites != null) {
             throw new CommandFailure(
                     "--days takes 360 or more, since retention must turn over first, and no other option");
         }
@@ -128,9 +139,15 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
     }
 
+    private Scenario draw(long seed) {
+        if (sites != null) {
+            return Scenario.ofFleet(seed, sites);
+        }
+        return slips ? Scenario.slipped(seed) : operators ? Scenario.operated(seed) : Scenario.of(seed);
+    }
+
     private Outcome run(long seed) {
-        Scenario drawn = slips ? Scenario.slipped(seed) : operators ? Scenario.operated(seed) : Scenario.of(seed);
-        Scenario scenario = panes ? SlidingQueryScenarios.in(drawn) : drawn;
+        Scenario scenario = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
         if (trace) {
             System.out.println(scenario);
         }

@@ -65,7 +65,7 @@ class HubWorkTest {
         requireGrowthOfAtMost(4 * SLACK, more, most);
     }
 
-    /** A hub makes 20 rounds a second, so a loop over the sites for each waiting window exceeds this by itself. */
+    /** A hub visits a waiting window about twice a second. A loop over the sites in each visit exceeds this. */
     @Test
     @CountsSteps
     void workDoesNotGrowWithSitesTimesWaitingWindows() {
@@ -74,7 +74,7 @@ class HubWorkTest {
 
         assertThat((late.steps() - early.steps()) / Absence.ADDED_WINDOWS / MeteredFleet.MEASURED_SECONDS)
                 .as("steps a second for each waiting window, %s", late.describeGrowthFrom(early))
-                .isLessThan(15 * SITES);
+                .isLessThan(10 * SITES);
     }
 
     @Test
