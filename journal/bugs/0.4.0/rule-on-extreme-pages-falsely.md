@@ -38,6 +38,8 @@ Such a constant now counts as an extreme, and 3,000 conditions pass.
 **Cost.** The rules above page only after their window's end, and not while a site is missing. A few wait although they need not: `min(x) <> max(x)`, `max(x) / (min(x) + 1) > 10`, and
 `count(*) > max(quota)` of a lookup that is not joined by the group's keys. At each start, a hub cuts each older rule with outer SQL once more.
 
-**Left as it was.** A LIMIT or rank that is ordered by keys alone, or by a falling count, is judged at once, although a new group can displace a row.
+An independent test then got a false page from `GROUP BY status ORDER BY status LIMIT 1`, which spells a minimum. So a sort by a number that is a key now counts as one by an extreme.
+
+**Left as it was.** A LIMIT or rank that is ordered by texts or times that are keys, or by a falling count, is judged at once, although a new group can displace a row. `ORDER BY domain LIMIT 100` is meant as a cap, and must page while a site is missing.
 
 **Tests.** `RulesOnExtremesTest`, `OldCutCheckTest.aRuleOnAnExtremeThatRelease03HasStoredWaitsForCompleteWindows`, and the second set of rules in `AlertsUnderFaultsTest`.

@@ -30,6 +30,11 @@ public sealed interface Column {
         return this instanceof Time ? "TIMESTAMP" : type() == Type.TEXT ? "VARCHAR" : "BIGINT";
     }
 
+    /** Whether it is an integer that is no time. */
+    default boolean isNumber() {
+        return type() == Type.INTEGER && !(this instanceof Time);
+    }
+
     /** The greatest value that an integer column can have. */
     default long greatest() {
         return MAX_INTEGER;

@@ -136,6 +136,15 @@ class RulesOnExtremesTest {
         true  | SELECT domain FROM requests GROUP BY 1 ORDER BY max(bytes) LIMIT 3
         true  | SELECT domain FROM requests GROUP BY 1 ORDER BY max(bytes) DESC LIMIT 3
         true  | SELECT site, domain FROM requests GROUP BY 1, 2 ORDER BY site, min(bytes) DESC LIMIT 3
+        true  | SELECT status FROM requests GROUP BY 1 ORDER BY status LIMIT 1
+        true  | SELECT domain, status FROM requests GROUP BY 1, 2 ORDER BY domain, status DESC, count(*) DESC LIMIT 1
+        true  | FROM (SELECT bytes FROM requests GROUP BY 1 ORDER BY bytes DESC LIMIT 1) WHERE bytes < 1000
+        true  | SELECT status FROM requests GROUP BY 1 QUALIFY rank() OVER (ORDER BY status) = 1
+        false | SELECT status FROM requests GROUP BY 1 LIMIT 100
+        false | SELECT status FROM requests GROUP BY 1 ORDER BY count(*) DESC, status LIMIT 3
+        false | SELECT status, printf('%d', count(*)) FROM requests GROUP BY 1 ORDER BY count(*) DESC, status LIMIT 3
+        false | SELECT domain FROM requests GROUP BY 1 HAVING avg(bytes) > 5 ORDER BY domain LIMIT 100
+        false | SELECT date_trunc('second', ts) AS t FROM requests GROUP BY 1 ORDER BY t DESC LIMIT 3
         true  | SELECT upper(domain) FROM requests GROUP BY 1 ORDER BY min(bytes) LIMIT 3
         true  | SELECT DISTINCT ON (site) site, domain FROM requests GROUP BY 1, 2 ORDER BY site, max(bytes)
         true  | SELECT domain FROM requests GROUP BY 1 QUALIFY rank() OVER (ORDER BY max(bytes) DESC) > 3

@@ -10,14 +10,22 @@ final class PlanGrowth {
         return of(plan.having()).mayEnd()
                 || (plan.limit().isPresent()
                         && plan.orderBy().stream()
-                                .filter(PlanGrowth::isOfRecords)
+                                .filter(sort -> isOfRecords(sort) || isByNumericKey(sort))
                                 .limit(1)
-                                .anyMatch(PlanGrowth::putsLeastFirst));
+                                .anyMatch(sort -> isByNumericKey(sort) || putsLeastFirst(sort)));
     }
 
     /** Many rows can share a key, so the first sort that is by no key decides among them. */
     private static boolean isOfRecords(UncertainGroupOrder.Sort sort) {
         return sort.value() instanceof TypedNumber number && !(number.term() instanceof NumericTerm.KeyValue);
+    }
+
+    /** Its first row is the records' maximum or minimum, which a further record can displace. */
+    private static boolean isByNumericKey(UncertainGroupOrder.Sort sort) {
+        return (sort.value() instanceof Expression.KeyColumn(var column) && column.isNumber())
+                || (sort.value() instanceof TypedNumber number
+                        && number.term() instanceof NumericTerm.KeyValue(var key)
+                        && key.isNumber());
     }
 
     private static boolean putsLeastFirst(UncertainGroupOrder.Sort sort) {

@@ -249,7 +249,7 @@ public final class QueryCutter {
                         .with(
                                 bounded.map(known -> known.layout().sureColumn())
                                         .orElse(0),
-                                isStanding && traits.hasUpperLimit(),
+                                isStanding && traits.hasUpperLimit(columns.schema()),
                                 isStanding && traits.hidesGroup(bounds, normalizer.tables())),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());

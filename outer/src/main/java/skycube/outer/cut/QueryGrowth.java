@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import skycube.cube.Column;
+import skycube.cube.Schema;
 import skycube.outer.cut.ColumnLineage.Select;
 import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
@@ -52,10 +54,12 @@ final class QueryGrowth {
 
     private final DuckDbSyntaxService syntax;
     private final ColumnLineage lineage;
+    private final Schema schema;
     private final JsonNode whole;
     private final Map<ColumnLineage.Input, Growth> ofInputs = new IdentityHashMap<>();
 
-    QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage, JsonNode whole) {
+    QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage, Schema schema, JsonNode whole) {
+        this.schema = schema;
         this.whole = whole;
         this.syntax = syntax;
         this.lineage = lineage;
@@ -128,9 +132,19 @@ final class QueryGrowth {
     private boolean putsLeastFirst(List<JsonNode> sorts, Select select) {
         return sorts.stream()
                 .filter(sort -> !isKey(sort.get("expression"))
-                        || !of(sort.get("expression"), select).isSteady())
+                        || !of(sort.get("expression"), select).isSteady()
+                        || isNumericKey(sort.get("expression")))
                 .limit(1)
-                .anyMatch(sort -> of(sort.get("expression"), select).putsLeastFirst(is(sort, "DESCENDING")));
+                .anyMatch(sort -> isNumericKey(sort.get("expression"))
+                        || of(sort.get("expression"), select).putsLeastFirst(is(sort, "DESCENDING")));
+    }
+
+    /** A sort by it puts the records' maximum or minimum first, which a further record can displace. */
+    private boolean isNumericKey(JsonNode value) {
+        return isKey(value)
+                && recordColumnsIn(value).stream()
+                        .anyMatch(name ->
+                                schema.column(name).filter(Column::isNumber).isPresent());
     }
 
     private Condition all(List<JsonNode> tests, Select select) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import skycube.cube.Schema;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
 import skycube.outer.tree.DuckDbSyntaxService;
@@ -55,8 +56,8 @@ final class QueryTraits {
                 Optional.empty());
     }
 
-    boolean hasUpperLimit() {
-        return unlessTooLarge(() -> new QueryGrowth(syntax, lineage, query).hasUpperLimit(), true);
+    boolean hasUpperLimit(Schema schema) {
+        return unlessTooLarge(() -> new QueryGrowth(syntax, lineage, schema, query).hasUpperLimit(), true);
     }
 
     boolean hidesGroup(List<ColumnBounds> columns, Map<TableName, TableCatalog.Entry> tables) {
