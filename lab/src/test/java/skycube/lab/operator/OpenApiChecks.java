@@ -153,8 +153,9 @@ abstract class OpenApiChecks {
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);
         expect(404, "hub", "POST /v1/sites/{site}/write-off", "nowhere", "{\"from\": 0}");
         expect(400, "hub", "POST /v1/sites/{site}/write-off", "s0", "{\"from\": 1799161934}");
-        expect(200, "hub", "POST /v1/sites/{site}/write-off", "s0", "{\"from\": 9999999990000}");
-        expect(409, "hub", "POST /v1/sites/{site}/write-off", "s0", "{\"from\": 9999999995000}");
+        // A site stops voting at its write-off, and TroubleChecks needs the vote of s0.
+        expect(200, "hub", "POST /v1/sites/{site}/write-off", "s1", "{\"from\": 9999999990000}");
+        expect(409, "hub", "POST /v1/sites/{site}/write-off", "s1", "{\"from\": 9999999995000}");
     }
 
     private void exerciseSite(long settled) throws Exception {

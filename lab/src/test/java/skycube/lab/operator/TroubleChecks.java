@@ -124,7 +124,7 @@ abstract class TroubleChecks {
                 .isEqualTo(CommandFailure.NOT_FINAL);
         assertThat(stage.run("write-off", "s1", span[0]).err()).contains("--yes");
 
-        assertThat(stage.run("write-off", "s1", span[0], "--yes").exitCode()).isZero();
+        assertThat(stage.run("write-off", "s1", span[0], "--yes")).matches(ran -> ran.exitCode() == 0);
 
         for (NodeHttpClient each : stage.cluster.clients().hubs()) {
             Wait.until(
