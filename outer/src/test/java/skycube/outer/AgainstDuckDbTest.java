@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.sql.Row;
 import skycube.testing.RandomSelect;
+import skycube.testing.Slow;
 
 /** Every exact answer is DuckDB's over the records, and every bound holds. {@code -Dseeds=N} runs more random queries. */
 class AgainstDuckDbTest {
@@ -52,6 +53,7 @@ class AgainstDuckDbTest {
 
     @ParameterizedTest
     @MethodSource("writtenQueries")
+    @Slow
     void aWrittenQueryHasItsMeaningOverManyRecordsAndOverNone(String sql) throws Exception {
         new Oracle(300, 1).check(sql, sql);
         Oracle.withNulls(300, 1).check(sql, sql);
@@ -63,6 +65,7 @@ class AgainstDuckDbTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void aRandomQueryHasItsMeaning(int seed) throws Exception {
         var random = new SplittableRandom(seed);
         var oracle = new Oracle(seed % 6 == 5 ? seed / 6 % 3 : 120, seed);

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;
+import skycube.testing.Slow;
 
 /** While the parts are not exact, outer SQL keeps their bounds, and a row that these settle is not in doubt. */
 class SureRowsTest {
@@ -105,6 +106,7 @@ class SureRowsTest {
 
     @ParameterizedTest
     @MethodSource("queries")
+    @Slow
     void nearItsThresholdNoBoundIsFalseAndNoSureRow(String sql) throws Exception {
         for (int seed = 0; seed < Integer.getInteger("seeds", 1); seed++) {
             new Oracle(300, seed).check(sql.formatted(30), sql.formatted(30));

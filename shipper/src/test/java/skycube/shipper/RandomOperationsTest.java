@@ -27,6 +27,7 @@ import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.Slow;
 
 /**
  * Draws sequences of what servers and operators do, lets the shipper look or crash between any two steps, and compares
@@ -57,6 +58,7 @@ class RandomOperationsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void everyLineThatCanStillBeReadIsSavedOnce(long seed) throws IOException {
         random = new SplittableRandom(seed);
         chanceToLook = List.of(0.03, 0.3, 0.9).get(random.nextInt(3));

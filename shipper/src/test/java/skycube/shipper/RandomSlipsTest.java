@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.Slow;
 
 /**
  * Draws writes, rotations, compression and crashes, with operations among them that rearrange lines, hide files or lose
@@ -51,6 +52,7 @@ class RandomSlipsTest extends ShippingFixture {
 
     @ParameterizedTest(name = "{0}, seed {1}")
     @MethodSource("cases")
+    @Slow
     void everyLineIsSavedOnce(Slip slip, long seed) throws Exception {
         random = new SplittableRandom(seed);
         hasWholeSeconds = random.nextBoolean();

@@ -25,6 +25,7 @@ import skycube.formats.ParsedLine;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.Slow;
 
 /** Logs with times in whole seconds and few distinct lines, which are rotated several times a second. */
 class RepeatedLinesTest extends ShippingFixture {
@@ -37,6 +38,7 @@ class RepeatedLinesTest extends ShippingFixture {
     /** The operator answers each refusal with {@code --when-unsure=send}. No file is a copy, so that doubles no line. */
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void everyLineIsSavedOnce(long seed) throws Exception {
         RandomGenerator random = new SplittableRandom(seed);
         int distinct = random.nextInt(1, 4);

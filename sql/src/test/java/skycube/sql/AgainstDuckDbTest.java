@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Schema;
+import skycube.testing.Slow;
 
 /** Random queries over random records. {@code -Dseeds=N} runs more. */
 class AgainstDuckDbTest {
@@ -26,6 +27,7 @@ class AgainstDuckDbTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void exactTotalsGiveTheTruthAndBlurredOnesGiveBoundsThatHoldAndNest(int seed) throws SQLException {
         var random = new SplittableRandom(seed);
         List<Request> requests = Stream.generate(() -> Request.random(random))

@@ -11,6 +11,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
+import skycube.testing.Slow;
 
 /**
  * A reader has seen a listing at east, and passes its revision to west, which has just lost its disk. The site's link is idle,
@@ -29,6 +30,7 @@ class AfterALargeWindowTest {
 
     @Test
     @KnownBug(value = "the site must send the whole window again", failsWith = "seconds of 503")
+    @Slow
     void alsoWhileTheHubsAreApart() {
         String revision = largeRevisionAtEast();
 

@@ -26,6 +26,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
+import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 
 /** Each seed has the faults of that {@link Scenario}, an outage of the Alertmanager, and groups that hover at the thresholds. {@code -Dalerts.seeds=7,8} runs others. */
@@ -50,6 +51,7 @@ class AlertsUnderFaultsTest {
     private record Rule(QueryModel question, long windowMillis, long slideMillis, boolean mayTurnFalse) {}
 
     @Test
+    @Slow
     void alertsAreTrueNoneIsAbsentSilenceResolvesNoneAndAllEnd() {
         requireNoFailure(
                 LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(52, 147, 191)),
@@ -62,6 +64,7 @@ class AlertsUnderFaultsTest {
     }
 
     @Test
+    @Slow
     void rulesOnExtremesAndSlidingRulesKeepThosePromisesAndAreNeverJudgedEarly() {
         requireNoFailure(
                 LongStream.rangeClosed(1, 12),

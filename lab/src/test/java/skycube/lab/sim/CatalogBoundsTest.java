@@ -28,6 +28,7 @@ import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
 
@@ -42,6 +43,7 @@ class CatalogBoundsTest {
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
+    @Slow
     void aTokenThatHasFilledTheCatalogLeavesRoomForAnother() {
         fill(EAST, "e");
 
@@ -73,6 +75,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void hubsThatEachFilledTheCatalogWhileApartMergeAndHaveRoomAgainAfterDeletions() {
         hubs.cutOff(WEST);
         int taken = fill(EAST, "e") + fill(WEST, "w");
@@ -91,6 +94,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void theQueryAfterTheTwentyThousandthIsRefusedUntilOneIsDeleted() {
         long time = now(EAST).wall();
         var tomorrow = new WindowSeries(5_000, 5_000, Span.sliceOf(time) + 86_400_000);
@@ -164,6 +168,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void anEmptiedHubWaitsForASitesCatalogThatIsStillCrossingAlthoughTheOtherHubHasSpoken() {
         SimulatedHubStore old = hubs.machine(WEST).copyOfDisk();
         var random = new SplittableRandom(1);

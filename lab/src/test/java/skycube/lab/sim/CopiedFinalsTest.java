@@ -22,6 +22,7 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.ExpiredException;
+import skycube.testing.Slow;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Message;
@@ -48,6 +49,7 @@ class CopiedFinalsTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aFinalThatTheOtherHubLacksCostsNoOlderOne() {
         // East is asked about a plan that it lacks, and west takes the denial to be about its own.
         // Copies of old windows are slow, so that west has not opened them all by then.

@@ -12,12 +12,14 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** A site's leader still hears the hubs, but can no longer send to them. */
 class CutWayUpTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
     @Test
+    @Slow
     void aSlowlyRefreshedQueryStaysFreshWhenTheWayUpIsCutJustBeforeItsReport() {
         assertThat(LongStream.of(5_400, 5_550, 5_700, 6_900, 7_050, 7_200)
                         .boxed()

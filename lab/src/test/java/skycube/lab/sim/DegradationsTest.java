@@ -18,6 +18,7 @@ import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.Report;
 
 /** Each degradation is chosen when it should be, and saves what it should. */
@@ -28,6 +29,7 @@ class DegradationsTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void timeASiteThatCannotKeepUpReportsLessOften() {
         var everySecond = new StandingQuery(
                 LISTING,
@@ -51,6 +53,7 @@ class DegradationsTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void dimensionsOneRollupNamesTheVictimOfAFloodWhoseKeysCannotCross() {
         var run = Recording.of(Scenario.calm(LOAD, StandingQuery.of(LISTING, 30))
                 .with(FLOOD, 0, 10, 50, FLOOD_KEYS_PER_SECOND)

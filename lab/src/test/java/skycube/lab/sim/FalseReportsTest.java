@@ -35,6 +35,7 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubCapacity;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.Report;
 
 /** One site sends well-coded frames with false contents. The simulator throws if a hub fails, or its work on a window. */
@@ -58,6 +59,7 @@ class FalseReportsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void noReportStopsAHubOrKeepsItFromEvaluatingOrFromReadingItsStore(long seed) {
         followAll();
         var mutations = new Mutations(seed);
@@ -226,6 +228,7 @@ class FalseReportsTest {
 
     @ParameterizedTest(name = "{0} reports")
     @ValueSource(ints = {2_000, 60_000})
+    @Slow
     void manyReportsOfOneViewInAFrameStoreItsBookmarksOnceAtMost(int reports) {
         hubs.put(EAST, "all", COUNT);
         hubs.run(5);

@@ -30,6 +30,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetMessage;
 import skycube.wire.MessageCodec;
@@ -74,6 +75,7 @@ class FleetChangesTest {
     }
 
     @Test
+    @Slow
     void aLookBackWhoseHubDiedKeepsNoSiteFromRetiringAndIsClearedAway() {
         site(2).nodes().forEach(SimulatedNode::kill);
         var _ = hubs.hub(EAST)
@@ -403,6 +405,7 @@ class FleetChangesTest {
 
     @ParameterizedTest(name = "its disk is emptied: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void aHubThatWasDownDuringARestoreLearnsOfTheLossFromTheOther(boolean isEmptied) {
         hubs.machine(WEST).kill();
         if (isEmptied) {

@@ -12,6 +12,7 @@ import skycube.hub.model.HubDependencies;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** Faults while the tails of a flooded window cross thin links. The simulator checks every answer, and the 15 s. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -29,17 +30,20 @@ class FloodTailsTest {
     private static final int STARVED_BYTES_PER_SECOND = 10_000;
 
     @Test
+    @Slow
     void aNewLeaderGoesOnWithATailWhereTheOldOneStopped() {
         assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_LEADER, 0, 170, 5, 0));
     }
 
     @Test
+    @Slow
     void aLeaderThatIsKilledJustAfterAFloodedWindowCostsNoSecondTail() {
         assertTailCrossesOnce(flooded().with(Fault.Kind.KILL_LEADER, 0, 123, 5, 0));
     }
 
     @ParameterizedTest
     @CsvSource({"KILL_HUB, 0", "KILL_HUB, 1", "WIPE_HUB, 1"})
+    @Slow
     void aHubsReturnStartsNoTailOver(Fault.Kind fault, int hub) {
         assertTailCrossesOnce(flooded().with(fault, hub, 170, 10, 0));
     }

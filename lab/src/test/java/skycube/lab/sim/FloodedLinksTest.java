@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.testing.KnownBug;
+import skycube.testing.Slow;
 
 /** Every site is flooded with long names while its link has a tenth of its capacity, and a hub is killed meanwhile. */
 @Execution(CONCURRENT)
@@ -31,6 +32,7 @@ class FloodedLinksTest {
     }
 
     @Test
+    @Slow
     void thresholdsStayFreshWhenAHubIsLostInTheLastSecondsOfAFlood() {
         assertThresholdsStayFreshInAFloodOf(15);
     }
@@ -49,6 +51,7 @@ class FloodedLinksTest {
     }
 
     @Test
+    @Slow
     void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
         assertTopListStaysNarrow(0, 80, 65);
     }
@@ -58,6 +61,7 @@ class FloodedLinksTest {
     @KnownBug(
             value = "a top list is wide if a hub is lost soon after a flood has begun",
             failsWith = "BOUNDS_ARE_OF_USE")
+    @Slow
     void aTopListStaysNarrowWhenAHubIsLostSoonAfterAFloodHasBegun() {
         for (int seed = 8; seed < 24; seed++) {
             assertTopListStaysNarrow(seed, 86 - seed % 4, 77);

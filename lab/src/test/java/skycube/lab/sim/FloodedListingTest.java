@@ -6,11 +6,13 @@ import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.testing.KnownBug;
+import skycube.testing.Slow;
 
 /** A listing gains 80,000 names in 8 s, about 400 kB a second, on a link of 2.5 MB/s. Its window then counts as flooded. */
 class FloodedListingTest {
     @Test
     @KnownBug(value = "a flooded window withholds its small groups on any link", failsWith = "past 50,000 names")
+    @Slow
     void aLiveListingStaysExactInAFloodOnALinkWithRoom() {
         var listing = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 120);
         var run = Recording.of(Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 40), listing)

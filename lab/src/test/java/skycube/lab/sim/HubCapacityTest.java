@@ -24,6 +24,7 @@ import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Result;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** Floods and backlogs of many times what a hub can take at once. Every answer is checked against the records. */
 class HubCapacityTest {
@@ -38,12 +39,14 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aListingKeepsToItsLargeGroupsUntilItIsFinalAndThenHasThemAll() {
         assertOnlyTheFinalIsLarge(Recording.of(flooded(StandingQuery.of(LISTING, 60)), SMALL_BOARDS), EARLY_ROWS);
     }
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aTailOutlastsAHubsCrashAndIsNotCountedTwiceWhenItsSiteStartsOver() {
         Scenario scenario = flooded(StandingQuery.of(LISTING, 60))
                 .with(STARVE, 0, 70, 150, 10_000)
@@ -56,6 +59,7 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aRankingThatComesToAViewWithTailsStillBecomesFinal() {
         var ranking = new StandingQuery(
                 LISTING.first(10, QueryModel.Order.ASC),
@@ -78,6 +82,7 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void sitesKeepTheBacklogsInTheirFramesToTheHubsPaceAndTheirRefreshesDoNotWaitForIt() {
         Scenario scenario = flooded(StandingQuery.of(LISTING, 60))
                 .with(OUTAGE, 0, 65, 57, 0)
@@ -92,6 +97,7 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void tailsDoNotWaitForThePaceOfFrames() {
         var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new HubCapacity(BOARD_KEYS, 15_000)));
 
@@ -101,6 +107,7 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aSlidingListingWhosePanesAreFullBecomesFinalFromWholeWindows() {
         var sliding = new StandingQuery(
                 LISTING,
@@ -122,6 +129,7 @@ class HubCapacityTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aRankingsRowsDoNotKeepTheGroupsThatTheyWereChosenFrom() {
         var run = Recording.of(flooded(
                 StandingQuery.of(LISTING, 60), StandingQuery.of(LISTING.first(100, QueryModel.Order.DESC), 60)));
@@ -134,6 +142,7 @@ class HubCapacityTest {
     /** The tails take minutes after the flood, on links that have room. So a client that changes hub is owed its answer. */
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aHubThatMissedPartOfAFloodFollowsTheOtherLongBeforeTheSitesHaveSentItAgain() {
         Scenario scenario = Scenario.calm(
                         new TrafficSettings(400, 300, 1.1, false, 150),
@@ -159,6 +168,7 @@ class HubCapacityTest {
     /** The third site's own popular domains rise when it is heard again, just after the others have sealed. */
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aGroupThatRisesAtTheEndOfAFullBoardsWindowIsExactLongBeforeTheTailsHaveCome() {
         Scenario scenario = Scenario.calm(
                         new TrafficSettings(400, 20_000, 1.1, false, 12), StandingQuery.of(LISTING, 10))
@@ -183,6 +193,7 @@ class HubCapacityTest {
     /** After half an hour of 400 queries that took seconds, and every site gave the hub up for dead. */
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aHubsThreadDoesNotReadEveryOwedWindowFromDiskWhenASiteReturns() {
         var readAlone = new AtomicInteger();
         var seams = new TestHooks() {

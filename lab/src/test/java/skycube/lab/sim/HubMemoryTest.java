@@ -32,6 +32,7 @@ import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.ListedGroups;
+import skycube.testing.Slow;
 
 /**
  * Floods at hubs with little memory. The simulator checks every answer against the records, and that every window
@@ -62,6 +63,7 @@ class HubMemoryTest {
     @ParameterizedTest
     @MethodSource("plans")
     @Execution(CONCURRENT)
+    @Slow
     void aFloodStaysOffTheBoardWhateverThePlanAndIsAllInTheFinalAnswer(QueryModel plan) {
         var run = Recording.of(flooded(StandingQuery.of(plan, 60)), hubsOf(FEW_GROUPS));
 

@@ -22,6 +22,7 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
+import skycube.testing.Slow;
 import skycube.wire.CopyMessage;
 import skycube.wire.FleetMessage;
 import skycube.wire.FrameMessage;
@@ -33,6 +34,7 @@ import skycube.wire.VoteRequest;
 class HubReturnTest {
     @ParameterizedTest
     @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
+    @Slow
     void aFloodedOpenWindowIsNotLoadedAgain(Fault.Kind fault) {
         var loads = new CountedLoads();
 
@@ -90,6 +92,7 @@ class HubReturnTest {
     }
 
     @Test
+    @Slow
     void theSitesOfALargeFleetBeginTheirNewChainsInTurns() {
         Scenario scenario = new Scenario(
                         0,
@@ -111,6 +114,7 @@ class HubReturnTest {
 
     /** At one part for each round trip, a final of 120 million rows would take hours. */
     @Test
+    @Slow
     void aLargeFinalIsCopiedManyPartsAtATime() {
         Scenario scenario = Scenario.calm(
                         new TrafficSettings(50, 300, 1.1, false, 12),

@@ -23,6 +23,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** A final must be kept for as long as it is promised, since it cannot be made again once one of its sites is written off. */
 @Execution(CONCURRENT)
@@ -70,6 +71,7 @@ class KeptFinalsTest {
 
     @ParameterizedTest(name = "the other hub is away meanwhile: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void suchAFinalReachesTheHubAtWhichNobodyHasReadIt(boolean isAway) {
         hubs.keepFinalsFor(Duration.ofHours(1));
         leapTo(3 * HOUR);
@@ -129,6 +131,7 @@ class KeptFinalsTest {
     }
 
     @Test
+    @Slow
     void aHubThatWasLongAwaySaysThatItIsCopyingUntilItHasTheFinalsThatItMissed() {
         var request = new QueryRequest("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(0)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));

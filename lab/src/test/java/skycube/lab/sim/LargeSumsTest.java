@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** The traffic and faults of the usual seeds, with responses so large that a few dozen of them pass 2^63. */
 class LargeSumsTest {
@@ -30,6 +31,7 @@ class LargeSumsTest {
             QueryModel.by("domain", TOTAL_BYTES).havingAtLeast(0x1p64));
 
     @Test
+    @Slow
     void everyPromiseHoldsForSumsBeyondALongThroughRandomFaults() {
         List<Outcome> outcomes = LongStream.rangeClosed(1, Integer.getInteger("seeds", 84))
                 .parallel()
@@ -43,6 +45,7 @@ class LargeSumsTest {
 
     /** A starved link leaves large groups behind, while chains break and the hubs learn from each other. */
     @Test
+    @Slow
     void largeSumsThatAreWithheldHaveBoundsThatHoldAndNeverRegress() {
         long bounded = LongStream.rangeClosed(1, 12)
                 .parallel()

@@ -11,12 +11,14 @@ import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.LeaseRequest;
 import skycube.site.log.state.Command;
+import skycube.testing.Slow;
 
 /** {@code skycube simulate --leases} runs more seeds. */
 class LeasesTest {
     private static final int SEEDS = 12;
 
     @Test
+    @Slow
     void everyPromiseHoldsWhileProducersWithLeasesAreDownAmidRandomFaults() {
         var markedFinals = new LongAdder();
         var markedOpen = new LongAdder();
@@ -52,6 +54,7 @@ class LeasesTest {
     }
 
     @Test
+    @Slow
     void aWaitThatNeverRunsOutIsCaught() {
         assertCaught(
                 new TestHooks() {

@@ -24,6 +24,7 @@ import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** Hubs are asked for log lines, of sealed spans and open ones, beside the usual seeds' standing queries and faults. */
 class LogLinesTest {
@@ -67,6 +68,7 @@ class LogLinesTest {
                     100));
 
     @Test
+    @Slow
     void everyAnswerHasTheFirstLinesOfWhatItCoversThroughRandomFaults() {
         var exact = new AtomicInteger();
         var open = new AtomicInteger();
@@ -89,6 +91,7 @@ class LogLinesTest {
     /** The question is asked in the 41st second, and may take a minute. */
     @ParameterizedTest(name = "a span that ends in second {0}")
     @CsvSource({"20, true", "40, true", "50, false", "3600, false"})
+    @Slow
     void noMoreThanTheLimitCrossesAndTheAnswerDoesNotWaitForAFarSeal(int endSecond, boolean isFinal) {
         Scenario calm = Scenario.calm(
                 new TrafficSettings(500, 300, 1.1, false, 45), StandingQuery.of(QueryModel.by("", HITS), 30));
@@ -111,6 +114,7 @@ class LogLinesTest {
     }
 
     @Test
+    @Slow
     void aHubOfManySitesListsTheLinesOfAnOpenSpan() {
         var many = new Scenario(
                 1, 60, new TrafficSettings(20, 300, 1.1, false, 45), 64 << 20, List.of(), List.of(), List.of());

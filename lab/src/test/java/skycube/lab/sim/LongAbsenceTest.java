@@ -37,6 +37,7 @@ import skycube.lab.sim.world.World;
 import skycube.site.Retention;
 import skycube.site.RetentionHorizon;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** A site or a hub is away for far longer than records are kept. The others keep totals for it, and let the records go. */
 class LongAbsenceTest implements TestHooks {
@@ -63,6 +64,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aSiteReturnsAfterTheOthersRecordsExpiredAndTheirDisksWereReplaced() {
         putTopList(east, "top");
         putPercentile(east, "median");
@@ -89,6 +91,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aSiteIsWrittenOffAfterTheOthersRecordsExpired() {
         cut(List.of("s2"), List.of("east", "west"));
         long lost = now();
@@ -118,6 +121,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void finalsThatOnlyOneHubHadAreMadeAgainAfterItLosesItsDisk() {
         putTopList(east, "top");
         putPercentile(east, "median");

@@ -20,6 +20,7 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
@@ -28,6 +29,7 @@ class LostHubDisksTest {
     private final TwoHubs hubs = TwoHubs.countingAll();
 
     @Test
+    @Slow
     void hubsThatAreEmptiedInTurnKeepEveryFinalOfASiteThatIsAway() {
         var since = new QueryRequest("old", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(-7_200)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(since, now));
@@ -317,6 +319,7 @@ class LostHubDisksTest {
     }
 
     @Test
+    @Slow
     void soItDoesIfAQueryBeginsBeforeTheRetention() {
         var since = new QueryRequest("old", COUNT, 3_600_000, 3_600_000, 5_000, false, OptionalLong.of(0), "test");
         hubs.call(EAST, (hub, now) -> hub.register(since, now));

@@ -12,6 +12,7 @@ import skycube.hub.model.HubDependencies;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.Endpoint;
 import skycube.wire.MessageCodec;
 import skycube.wire.OrderMessage.Orders;
@@ -33,6 +34,7 @@ class LowFloorsTest implements TestHooks {
     private final AtomicInteger askedFilters = new AtomicInteger();
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomFaults() {
         Stream<Outcome> outcomes = LongStream.rangeClosed(Long.getLong("floors.from", 1), Long.getLong("floors.to", 4))
                 .parallel()

@@ -24,6 +24,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameMessage;
 import skycube.wire.GuardedEndpoint;
@@ -48,6 +49,7 @@ class MutatedInputTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void noMessageStopsANode(long seed) {
         var hubs = new TwoHubs(mutating(seed));
         hubs.world().hubs().forEach(hub -> hub.onRefusal(_ -> {}));
@@ -131,6 +133,7 @@ class MutatedInputTest {
     /** A real hub sets its store aside when it meets a {@link CorruptException}, and would meet any other at each start. */
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void aStoredItemIsUsableOrReportedAsCorrupt(long seed) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.machine(WEST).onRefusal(_ -> {});

@@ -23,6 +23,7 @@ import skycube.lab.sim.world.SimulatedProcess;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 
 /** The site s0, whose home is east, does not wait for a slow hub, and its batches do not wait for an absent site. */
 @Execution(CONCURRENT)
@@ -37,6 +38,7 @@ class NoWaitingTest implements TestHooks {
 
     @ParameterizedTest
     @ValueSource(ints = {EAST, WEST})
+    @Slow
     void aHubWithASlowDiskDoesNotMakeTheOtherLate(int slow) {
         TreeMap<Long, Long> count = followCountBesideALargeListing(1 - slow);
 
@@ -86,6 +88,7 @@ class NoWaitingTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aSlowWayToTheHomeHubDoesNotMakeTheOtherLate() {
         network.giveOwnWay("s0", "east");
         network.reset("s0");

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.testing.Slow;
 
 /** A site has a link while any of its nodes can reach a hub. Every run checks the 15 s from receipt to coverage. */
 @Execution(CONCURRENT)
@@ -25,6 +26,7 @@ class NodeCutsTest {
                 "CUT_HUBS_WAY_TO_LEADER",
                 "CUT_TWO_NODES_FROM_HUBS"
             })
+    @Slow
     void aSiteStaysFreshWhileAFollowerHasAWay(Fault.Kind kind) {
         // The cut begins in each second of the refresh, at sites with different round trips.
         IntStream.range(0, 15).forEach(run -> assertNeverMissing(CALM.with(kind, run % 3, 20 + run % 5, 90, 0)));
@@ -32,12 +34,14 @@ class NodeCutsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    @Slow
     void aHubThatNeitherTheLeaderNorTheOtherHubCanReachStaysFresh(int hub) {
         assertNeverMissing(CALM.with(Fault.Kind.CUT_HUB_LINK, 0, 10, 100, 0)
                 .with(Fault.Kind.CUT_LEADER_FROM_ONE_HUB, 0, 30, 70, hub));
     }
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomCutsAmongOtherFaults() {
         assertThat(LongStream.rangeClosed(1, 60)
                         .parallel()

@@ -14,6 +14,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** Streams that begin long before the present. */
 @Execution(CONCURRENT)
@@ -37,6 +38,7 @@ class OldWindowStreamsTest {
     }
 
     @Test
+    @Slow
     void aStreamFromAYearAgoSoonReachesThePresent() {
         int yearAgo = -365 * 86_400;
         hubs.world().hubs().forEach(hub -> hub.keepFinalsFor(Duration.ofMinutes(10)));

@@ -15,6 +15,7 @@ import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.KnownBug;
+import skycube.testing.Slow;
 
 /** Those of the known issues that a simulated cluster shows. Each test states what should happen, and fails. */
 @Execution(CONCURRENT)
@@ -79,6 +80,7 @@ class OpenBugsTest {
     /** The listing gains 4 kB of names a second, on a link of 30 kB/s. A new leader sends those of 95 s at once. */
     @Test
     @KnownBug(value = "a new leader sends each open window again", failsWith = "the answers after the change")
+    @Slow
     void aLiveListingStaysExactAfterAChangeOfLeaderOnALinkWithRoom() {
         var listing = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 120);
         var run = Recording.of(Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 40), listing)

@@ -16,6 +16,7 @@ import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.outer.UnansweredException;
+import skycube.testing.Slow;
 import skycube.wire.Fleet;
 
 /**
@@ -44,6 +45,7 @@ class OuterSqlUnderFaultsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void everyAnswerIsTrueNoneRegressesAndAllBecomeFinal(long seed) {
         random = new SplittableRandom(seed);
 

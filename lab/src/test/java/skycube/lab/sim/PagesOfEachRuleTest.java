@@ -32,6 +32,7 @@ import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.judge.LoggedRequest;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 
 /**
@@ -81,6 +82,7 @@ class PagesOfEachRuleTest implements AlertingHub.Witness {
 
     @ParameterizedTest
     @EnumSource
+    @Slow
     void thePagesAreThoseThatTheRecordsCallFor(Condition condition) throws InterruptedException {
         hubs.put(EAST, "dashboard", "SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n >= 10");
         if (condition == Condition.SITE_DOWN) {

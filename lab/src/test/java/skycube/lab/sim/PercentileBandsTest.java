@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
+import skycube.testing.Slow;
 
 /**
  * Each seed has the faults of that {@link Scenario}, under percentiles whose histograms cross in bands. Some of the queries
@@ -32,6 +33,7 @@ class PercentileBandsTest {
     private static final QueryModel FASTEST = SLOWEST.first(3, QueryModel.Order.ASC);
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomFaults() {
         assertPromisesHold(QUERIES);
     }

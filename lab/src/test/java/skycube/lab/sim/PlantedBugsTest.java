@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** The simulator is only worth what it can catch. */
 class PlantedBugsTest {
@@ -20,6 +21,7 @@ class PlantedBugsTest {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @EnumSource
+    @Slow
     void randomSeedsCatch(Bug bug) {
         requireCaught(bug, bug.breaks(), seeds().mapToObj(Scenario::of).filter(bug::canShowIn));
     }
@@ -27,11 +29,13 @@ class PlantedBugsTest {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @EnumSource
+    @Slow
     void seedsWithAnOperatorCatch(FleetBug bug) {
         requireCaught(bug, bug.breaks(), seeds().mapToObj(Scenario::operated).filter(bug::canShowIn));
     }
 
     @Test
+    @Slow
     void theTimeLimitsStillBindOnceAnOperatorHasActed() {
         Bug bug = Bug.A_SITE_DIALS_ONLY_ITS_HOME;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skycube.testing.Slow;
 
 /** {@code skycube simulate --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomFaultsTest {
@@ -24,6 +25,7 @@ class RandomFaultsTest {
     }
 
     @Test
+    @Slow
     void aSeedReplaysExactly() {
         List<Long> first = digests();
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import skycube.testing.Slow;
 
 /** {@code skycube simulate --operators --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomOperatorsTest {
@@ -45,6 +46,7 @@ class RandomOperatorsTest {
     }
 
     @Test
+    @Slow
     void aSeedReplaysExactly() {
         List<Long> first = digests();
 

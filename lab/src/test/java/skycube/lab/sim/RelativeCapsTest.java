@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
+import skycube.testing.Slow;
 
 /**
  * Each seed has the faults of that {@link Scenario}, under queries that make the sites withhold in proportion. The groups are so
@@ -30,6 +31,7 @@ class RelativeCapsTest {
                     .havingAtLeast(4_000));
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomFaults() {
         Stream<Outcome> outcomes = LongStream.concat(
                         LongStream.rangeClosed(Long.getLong("caps.from", 1), Long.getLong("caps.to", 8)),

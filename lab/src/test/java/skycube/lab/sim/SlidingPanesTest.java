@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 
 /** The simulator's random faults and operators, with listings that the sites report by panes. */
 @Execution(CONCURRENT)
@@ -23,6 +24,7 @@ class SlidingPanesTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void everyPromiseHoldsThroughFaults(long seed) {
         assertThat(Simulation.run(SlidingQueryScenarios.in(Scenario.of(seed))).report())
                 .isEmpty();
@@ -30,6 +32,7 @@ class SlidingPanesTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void andWhileAnOperatorChangesTheFleet(long seed) {
         assertThat(Simulation.run(SlidingQueryScenarios.in(Scenario.operated(seed)))
                         .report())
@@ -58,6 +61,7 @@ class SlidingPanesTest {
 
     @ParameterizedTest(name = "back for {0} s")
     @ValueSource(ints = {2, 5})
+    @Slow
     void andWhenASiteLeavesAgainBeforeItHasSentThePanesOfALongOutage(int seconds) {
         Scenario scenario = SlidingQueryScenarios.in(Scenario.calm(new TrafficSettings(5, 300, 1.1, false, 45)))
                 .with(Fault.Kind.OUTAGE, 0, 30, 250, 0)

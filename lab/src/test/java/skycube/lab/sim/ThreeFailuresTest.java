@@ -24,6 +24,7 @@ import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.Frame;
 import skycube.wire.Report.Status;
 
@@ -60,6 +61,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aFloodsTailNeverCrossesForATopList() {
         var run = Recording.of(Scenario.calm(BUSY, TOP, LATENCY).with(FLOOD, 0, 30, 40, FLOOD_KEYS_PER_SECOND));
 
@@ -69,6 +71,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aFloodOnASqueezedLinkDegradesTheListingAndLeavesTheCheapQueryAlone() {
         var statuses = StandingQuery.of(QueryModel.by("status", SelectedValue.HITS), 30);
         var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP, LATENCY, statuses)
@@ -84,6 +87,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aSiteThatWasCutOffForHalfAnHourIsNamedAndThenFinalWithinThreeMinutes() {
         var run = Recording.of(headline(QUIET).with(OUTAGE, 1, 20, HALF_AN_HOUR, 0));
 
@@ -95,6 +99,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void theRankingsThatASiteMissedAreNotShownWideWhileItCatchesUp() {
         int back = 320;
         var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP)
@@ -113,6 +118,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void theRankingThatIsOpenWhenASiteReturnsIsNotShownWide() {
         var top = StandingQuery.of(
                 QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
@@ -141,6 +147,7 @@ class ThreeFailuresTest {
     @ParameterizedTest
     @ValueSource(ints = {70, 71, 72, 77, 78, 79})
     @Execution(CONCURRENT)
+    @Slow
     void ordersThatWereLostOnTheWayFromOneHubDoNotLeaveARankingWide(int second) {
         var top = StandingQuery.of(
                 QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
@@ -156,6 +163,7 @@ class ThreeFailuresTest {
     @ParameterizedTest
     @ValueSource(ints = {77_000, 77_500, 78_000, 78_250, 78_500, 78_750})
     @Execution(CONCURRENT)
+    @Slow
     void aRankingLacksNoRowsWhenItsTrafficBeginsLateInAWindow(int beginMillis) {
         var top = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS).first(100, QueryModel.Order.DESC), 60);
         var seams = new TestHooks() {
@@ -188,6 +196,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void anExactListingStaysExactWhileANewLeaderSendsItsWindowAgain() {
         var listing = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS), 120);
         var run = Recording.of(Scenario.calm(new TrafficSettings(10, 300, 1.1, false, 40), listing)
@@ -202,6 +211,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void allThreeAtOneSiteEndInFinalAnswersEvenIfTheBackfillIsInterrupted() {
         int back = 20 + HALF_AN_HOUR;
         var run = Recording.of(headline(QUIET)

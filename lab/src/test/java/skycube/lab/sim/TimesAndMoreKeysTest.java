@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.Where;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 
 /** The traffic and faults of the usual seeds, under queries with times, many keys and continuous percentiles. */
 class TimesAndMoreKeysTest {
@@ -43,6 +44,7 @@ class TimesAndMoreKeysTest {
             QueryModel.by("site domain path status bytes latency_us ts", HITS).first(10, DESC));
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomFaults() {
         List<Outcome> outcomes = LongStream.rangeClosed(1, Integer.getInteger("seeds", 44))
                 .parallel()

@@ -18,6 +18,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.TestHooks;
 import skycube.outer.UnansweredException;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** An answer that is made from several parts, or from other answers, keeps the promises of a plain one. Times are seconds into the simulation. */
 class WholeAnswersTest {
@@ -32,6 +33,7 @@ class WholeAnswersTest {
     private SimulatedSqlClient west = new SimulatedSqlClient(hubs.world(), WEST);
 
     @Test
+    @Slow
     void aWriteOffBetweenTheFinalsOfTwoPartsTakesTheSiteOutOfBoth() throws Exception {
         makeOnlyTheFirstPartFinalAndWriteOffS2();
         hubs.run(10);

@@ -23,6 +23,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.LeaseRequest;
+import skycube.testing.Slow;
 import skycube.wire.FleetSite;
 
 /** A hub's clock, or a site leader's, is far off. That must cost no final answer and delay no query. */
@@ -216,6 +217,7 @@ class WrongClocksTest {
     }
 
     @Test
+    @Slow
     void aHubOnAWrongClockLeavesTheOtherHubsOneTimeQuestionAlone() {
         restartBothWithoutSites(DAY);
         var span = new Span(finalStart - 5_000, finalStart + 10_000);

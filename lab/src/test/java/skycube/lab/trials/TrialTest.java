@@ -29,6 +29,7 @@ import skycube.lab.traffic.QueryMixGenerator;
 import skycube.sql.BoundedGroups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
+import skycube.testing.Slow;
 
 /** The trials in small: a fiftieth of the traffic. */
 class TrialTest {
@@ -53,6 +54,7 @@ class TrialTest {
                 "avg(latency_us) > 500000",
                 "percentile_disc(0.9) WITHIN GROUP (ORDER BY latency_us) > 2000000"
             })
+    @Slow
     void aRuleOnARatioCostsAFractionOfSendingItsViewWhole(String condition) {
         List<Query> rule = having("count(*) >= 20 AND " + condition);
 
@@ -94,6 +96,7 @@ class TrialTest {
     @ParameterizedTest
     @ValueSource(
             strings = {"count(*) >= 2", "count(*) >= 2 AND count(*) FILTER (WHERE status >= 400) / count(*) > 0.9"})
+    @Slow
     void aFloodsNamesStayUnderAFloorThatOneRecordAtEachSiteWouldReach(String condition) {
         TrialMetricsCollector score =
                 run(setup(DesignVariant.BUILT, having(condition), USUAL_LINK, 1, "sites:flood=1@0+60"));
@@ -171,6 +174,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void aLadderOfLevelsGivesRightAnswersToo() {
         // Each run checks its answers. The larger flood waits for its tail, and so leaves the link idle.
         var _ = run(setup(
@@ -192,6 +196,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void theStatusForetellsABackfillWithinAFactorOfTwo() {
         TrialMetricsCollector score = run(setup(
                 DesignVariant.BUILT, QueryMixGenerator.HEADLINE, 20_000, 10, "s0:flood=0.1@0+600", "s0:cut@60+540"));

@@ -36,6 +36,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
+import skycube.testing.Slow;
 
 /**
  * Does to a cube all that a log, an uplink and a bad disk can, in any order, and holds each answer against the oracle.
@@ -49,6 +50,7 @@ class RandomHistoryTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void everyCutLoadSplitAndLookAgreesWithTheRecords(long seed) {
         var random = new SplittableRandom(seed);
         long memoryBytes = new Draws(random).pick(List.of(20_000L, 400_000L, 1L << 28));
@@ -59,6 +61,7 @@ class RandomHistoryTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void soTheyDoAtANodeThatFollowsAndLeadsByTurns(long seed) {
         var random = new SplittableRandom(seed);
         var rig = new Rig(Rig.rollingUp().withLimits(random.nextBoolean() ? 400_000 : 1 << 28, 2));

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.cube.PartialTotals;
 import skycube.cube.Span;
+import skycube.testing.Slow;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
@@ -21,6 +22,7 @@ class PageSizeTest {
 
     @ParameterizedTest
     @EnumSource
+    @Slow
     void onlyNamesMadeOfWordsCostMoreInPagesThanInFrames(FloodNames names) {
         var random = new SplittableRandom(1);
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();

@@ -47,6 +47,7 @@ import skycube.hub.tails.TailId;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.Frame;
@@ -297,6 +298,7 @@ final class LargeFinalBuilderTest {
 
     @ParameterizedTest(name = "after {0} steps")
     @ValueSource(ints = {1, 2, 4, 12, 20})
+    @Slow
     void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
         PendingAnswer sorted = pendingOf("domain ORDER BY sum(bytes) DESC");
         send("fra", OLD, hits(10), longHits(2_500));

@@ -20,6 +20,7 @@ import skycube.hub.model.Store;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.Retention;
 import skycube.site.RetentionHorizon;
+import skycube.testing.Slow;
 
 /** A month lasts two days here, and the retention is shorter to match. */
 @Execution(CONCURRENT)
@@ -33,6 +34,7 @@ class LongRunTest {
 
     /** It deletes enough queries to reach the catalog's bound on tombstones in the first third. */
     @Test
+    @Slow
     void nothingKeepsGrowingAndTheOldestHourIsRight() throws IOException {
         List<String> failures = LongRun.run(schedule(12, 32), folder, TestHooks.UNTOUCHED, report::add);
 
@@ -41,6 +43,7 @@ class LongRunTest {
     }
 
     @Test
+    @Slow
     void aHubThatNeverDeletesItsFinalsIsFound() throws IOException {
         var seams = new TestHooks() {
             @Override
@@ -66,6 +69,7 @@ class LongRunTest {
 
     /** A sound site has no file open when it is measured, so only a leak shows that this gauge counts anything. */
     @Test
+    @Slow
     void aFileThatIsLeftOpenEachMonthIsFound() throws IOException {
         var leaked = new ArrayList<FileChannel>();
         try {
