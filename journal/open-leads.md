@@ -14,6 +14,8 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | After power cuts of the hubs on starved cores, about 45 large windows were [not final within five minutes](runs/power-cuts.md). They became so after a restart without load |
 | sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
+| port | Where a value's type cannot be told, as for one name in two tables with two types, `round` and `::int` may take DuckDB's rule for ties. Read from the code, and not run |
+| alerts | A sliding rule that is longer than the sites keep records raises nothing until a whole window can be answered. Not tried |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,
