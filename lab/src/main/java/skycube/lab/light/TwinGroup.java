@@ -19,7 +19,7 @@ import skycube.wire.TailMessage.TailRequest;
  */
 final class TwinGroup {
     /** A twin sends each frame up to this much later than its original, as if its leader were slower. */
-    private static final int LONGEST_LAG_MILLIS = 100;
+    private static final int LONGEST_LAG_MILLIS = 300;
 
     private final ReportSource reports;
     private final SharedTails tails;
