@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.RegisteredQuery;
@@ -16,6 +19,8 @@ import skycube.lab.client.Wait;
 public final class FinalsReader {
     /** An answer is held in memory as JSON, once for each hub. */
     private static final long MAX_ROWS = 10_000_000;
+
+    private static final int LAST_READS_AT_ONCE = 64;
 
     private final List<NodeHttpClient> hubs;
     private final long deadlineMillis;
@@ -35,15 +40,25 @@ public final class FinalsReader {
      * Waits until every window inside the span is final at every hub, and returns those for which its patience ended.
      */
     public List<String> await(List<RegisteredQuery> queries, Span span) throws InterruptedException {
-        var failures = new ArrayList<String>();
-        for (RegisteredQuery query : queries) {
-            for (Span window : query.windowsWithin(span)) {
-                for (NodeHttpClient hub : hubs) {
-                    awaitFinal(hub, query, window).ifPresent(failures::add);
+        var failures = new ConcurrentLinkedQueue<String>();
+        // Once the patience has ended, each window gets one last read. An overloaded hub takes seconds for each.
+        var lastReads = new Semaphore(LAST_READS_AT_ONCE);
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (RegisteredQuery query : queries) {
+                for (Span window : query.windowsWithin(span)) {
+                    for (NodeHttpClient hub : hubs) {
+                        if (System.currentTimeMillis() < deadlineMillis) {
+                            awaitFinal(hub, query, window).ifPresent(failures::add);
+                        } else {
+                            lastReads.acquire();
+                            threads.execute(() ->
+                                    readOnceMore(hub, query, window, lastReads).ifPresent(failures::add));
+                        }
+                    }
                 }
             }
         }
-        return failures;
+        return List.copyOf(failures);
     }
 
     /** The same, where each of those is a violation. */
@@ -103,6 +118,16 @@ public final class FinalsReader {
             }
         }
         return opened;
+    }
+
+    private Optional<String> readOnceMore(NodeHttpClient hub, RegisteredQuery query, Span window, Semaphore slots) {
+        try {
+            return awaitFinal(hub, query, window);
+        } catch (InterruptedException | RuntimeException failure) {
+            return Optional.of(query.name() + "@" + window.start() + " could not be read: " + failure);
+        } finally {
+            slots.release();
+        }
     }
 
     private Optional<String> awaitFinal(NodeHttpClient hub, RegisteredQuery query, Span window)
