@@ -35,5 +35,21 @@ The hubs may move the `since` of a site that has never reported. One that ran me
 At first the site went on sealing while it refused. The simulator's operators then showed punctual records booked late, in 15 cases. So it now holds its seals after the first, as a site with full disks does.
 A site that is started only after its `since` therefore has its first finals up to 25 s later.
 
-**Tests.** `OwnAnswersAfterLossTest`, `FleetStandingCheckTest` and `SiteStandingTest.aNewSiteConfirmsNoRecordWhileItsSinceCanStillBeMovedLater`.
+### The site's own file may lack the `since`
+
+An independent test on real processes started such a site behind a cut link. It took itself for a founding site, and confirmed 4,830 records from before its `since`.
+No final counted them or had a mark, and only the site's log said so. A site beside it, whose file had the `since`, confirmed none.
+
+**Fix.** `init` writes the line `added site` into the credentials of a site that has a `since`, or that gets its first certificates later than the hubs. A node cannot run without that file,
+so it knows what its topology may leave out. The line counts only until the site has heard of the fleet.
+
+| other way | why not |
+| --- | --- |
+| Every site waits for a hub | A founding site must save while it is cut off |
+| The hubs move the `since` back when they hear of such records | Those windows are final by then |
+| An extension of the certificate | No peer needs to check it, and a line of text is skipped by every PEM reader |
+
+**Cost.** A founding site that was put into the topology after a first `init` also needs a hub once. Certificates that 0.3.0 issued lack the line.
+
+**Tests.** `GrowingFleetTest.aNewSiteWhoseFileLacksItsSinceGivesNoReceiptWhileItIsCutOff`, `OwnAnswersAfterLossTest`, `FleetStandingCheckTest` and `SiteStandingTest.aNewSiteConfirmsNoRecordWhileItsSinceCanStillBeMovedLater`.
 The last replaces a test that expected the hubs to keep the old `since`, which they cannot know to do.

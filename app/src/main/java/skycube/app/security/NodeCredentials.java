@@ -26,6 +26,7 @@ public final class NodeCredentials {
     private final ClusterId cluster;
     private final ReloadingKeyManager nodeKeys;
     private final Optional<ReloadingKeyManager> httpsKeys;
+    private final boolean isOfAddedSite;
 
     /** @throws CommandFailure if a file is missing, damaged, expired, revoked, or not this node's */
     public NodeCredentials(SecretsFolder secrets, Identity identity, boolean https) {
@@ -43,6 +44,12 @@ public final class NodeCredentials {
         httpsKeys = https
                 ? Optional.of(keys(secrets.httpsCredential(node), Authority.httpsSubject(node)))
                 : Optional.empty();
+        isOfAddedSite = SecretsFolder.read(secrets.credential(node)).lines().anyMatch(Provisioning.ADDED_SITE::equals);
+    }
+
+    /** Whether {@code init} knew that this node's site is no founding one. The node's own topology may fail to say so. */
+    public boolean isOfAddedSite() {
+        return isOfAddedSite;
     }
 
     public ClusterId cluster() {

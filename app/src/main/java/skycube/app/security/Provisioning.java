@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import skycube.app.CommandFailure;
 import skycube.app.topology.Topology;
 
@@ -16,15 +18,34 @@ public final class Provisioning {
     public static final int DEFAULT_DAYS = 825; // the longest that every browser takes
     public static final Duration DEFAULT_LIFE = Duration.ofDays(DEFAULT_DAYS);
 
+    /** A line in the credential of each node of a site that joins a running cluster. PEM readers skip it. */
+    static final String ADDED_SITE = "added site";
+
     private final Topology topology;
     private final SecretsFolder secrets;
     private final Instant now;
+    private final Set<String> addedSites;
     private final List<Path> written = new ArrayList<>();
 
     private Provisioning(Topology topology, Instant now) {
         this.topology = topology;
         this.secrets = new SecretsFolder(topology.secrets());
         this.now = now;
+        addedSites = topology.sites().stream()
+                .filter(this::isAdded)
+                .map(Topology.Site::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** A site whose {@code since} was forgotten still gets its first certificates later than the hubs. */
+    private boolean isAdded(Topology.Site site) {
+        return site.layout().since() != Long.MIN_VALUE
+                || (topology.hubs().stream().map(Topology.Hub::name).anyMatch(this::isCertified)
+                        && site.nodes().stream().map(Topology.SiteNode::name).noneMatch(this::isCertified));
+    }
+
+    private boolean isCertified(String node) {
+        return Files.exists(secrets.credential(node));
     }
 
     /** Adds what is missing and keeps what is there. Returns the files written. */
@@ -93,7 +114,8 @@ public final class Provisioning {
                 secrets.credential(node),
                 renew,
                 () -> secrets.authority().issue(identity, issuedAt, life).pem()
-                        + (identity.role() == Identity.Role.HUB ? former.pem() : ""));
+                        + (identity.role() == Identity.Role.HUB ? former.pem() : "")
+                        + (addedSites.contains(identity.member()) ? ADDED_SITE + "\n" : ""));
         write(
                 secrets.httpsCredential(node),
                 renew,

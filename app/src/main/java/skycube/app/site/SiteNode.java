@@ -133,7 +133,9 @@ final class SiteNode {
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
         // A fleet that this log's schema does not fit is forged, and says nothing about where the site stands.
         var standing = new FleetStandingCheck(
-                node.site().layout(),
+                node.site().name(),
+                node.site().layout().since() != Long.MIN_VALUE
+                        || node.credentials().isOfAddedSite(),
                 log::hubCheckResults,
                 () -> log.catalog()
                         .fleet()

@@ -149,6 +149,28 @@ class GrowingFleetTest {
         }
     }
 
+    @Test
+    void aNewSiteWhoseFileLacksItsSinceGivesNoReceiptWhileItIsCutOff() throws Exception {
+        Path file = folder.resolve(Cluster.TOPOLOGY);
+        blueprint.write(file);
+        blueprint.addSite(new SiteLocation("s1", "asia"));
+        blueprint.write(file);
+        NodeLaunchSettings launcher = NodeLaunchSettings.ofThisBuild().frugal();
+
+        try (var cluster = new Cluster(file, launcher, folder.resolve("data"), folder.resolve("logs"))) {
+            for (String node : List.of("s1-1", "s1-2", "s1-3")) {
+                cluster.node(node).start();
+            }
+            NodeHttpClient node = cluster.clients().ingestAt("s1").getFirst();
+            Wait.until("the new node", PATIENCE, () -> node.role().isPresent());
+
+            assertThat(postRecord(cluster, "s1", System.currentTimeMillis())
+                            .body()
+                            .toString())
+                    .contains("no hub has followed its log");
+        }
+    }
+
     private void assertThatAFileWithoutS1ReplacesNoAuthority() throws IOException {
         blueprint.root().withArrayProperty("sites").remove(1);
         assertThat(run("authority", "add")).contains("Give ca.pem");

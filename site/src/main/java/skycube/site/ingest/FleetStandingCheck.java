@@ -12,7 +12,6 @@ import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.site.log.state.HubCheckResults;
-import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
@@ -20,12 +19,13 @@ import skycube.wire.FleetSite;
  * Passes batches on to the log, unless the site cannot tell whether their records will count. Their producer keeps those, and asks again.
  * {@link ServicePeriodCheck} deals with the records that surely do not count.
  *
- * @param inFile the site as this node's topology has it
+ * @param isAdded whether this node's files say that the site is no founding one, which counts until it has heard of the fleet
  * @param fleet the newest version that the site has heard of
  * @param proposedRetirements by site, the earliest {@code until} that the next version may have
  */
 public record FleetStandingCheck(
-        ClusterLayout.Site inFile,
+        String site,
+        boolean isAdded,
         Supplier<HubCheckResults> hubChecks,
         Supplier<Optional<Fleet>> fleet,
         Supplier<Map<String, Long>> proposedRetirements,
@@ -42,20 +42,19 @@ public record FleetStandingCheck(
      * built yet, so no final would count what it had confirmed meanwhile. The site then saves nothing, and must seal nothing either, or
      * its producers' backlogs would be late.
      */
-    public static boolean mayBePostponed(ClusterLayout.Site inFile, Optional<Fleet> fleet, HubCheckResults hubChecks) {
+    public static boolean mayBePostponed(
+            String site, boolean isAdded, Optional<Fleet> fleet, HubCheckResults hubChecks) {
         return !hubChecks.hasHeardAHub()
-                && fleet.flatMap(known -> known.site(inFile.name()))
-                                .map(FleetSite::since)
-                                .orElse(inFile.since())
-                        != Long.MIN_VALUE;
+                && fleet.flatMap(known -> known.site(site))
+                        .map(listed -> listed.since() != Long.MIN_VALUE)
+                        .orElse(isAdded);
     }
 
     public boolean mayBePostponed() {
-        return mayBePostponed(inFile, fleet.get(), hubChecks.get());
+        return mayBePostponed(site, isAdded, fleet.get(), hubChecks.get());
     }
 
     private Optional<String> doubtAbout(Submission submission) {
-        String site = inFile.name();
         Optional<Fleet> known = fleet.get();
         Optional<FleetSite> listed = known.flatMap(present -> present.site(site));
         if (known.isPresent() && listed.isEmpty()) {
@@ -64,8 +63,9 @@ public record FleetStandingCheck(
                             .formatted(site));
         }
         if (mayBePostponed()) {
-            return Optional.of("this site has a `since`, and no hub has followed its log yet, so it cannot tell whether"
-                    + " answers would count these records. Keep them, and check the site's links to the hubs");
+            return Optional.of(
+                    "this site is added to a running cluster, and no hub has followed its log yet, so it cannot tell whether"
+                            + " answers would count these records. Keep them, and check the site's links to the hubs");
         }
         if (!(listed.orElse(null) instanceof FleetSite member)) {
             return Optional.empty(); // A founding site saves records before it has reached a hub.

@@ -105,7 +105,8 @@ class FleetStandingCheckTest {
         byte[] line = GOOD.replaceFirst("\"ts\":\\d+", "\"ts\":" + time).getBytes(UTF_8);
         ParsedBody parsed = new NdjsonReader(Schema.CDN).read(new ByteArrayInputStream(line), NOW);
         var check = new FleetStandingCheck(
-                new ClusterLayout.Site(new SiteLocation(site, "europe"), "east", sinceInFile, Long.MAX_VALUE),
+                site,
+                sinceInFile != Long.MIN_VALUE,
                 () -> hubChecks,
                 () -> fleet,
                 () -> fleet.map(votes::retirementsProposedAfter).orElse(Map.of()),

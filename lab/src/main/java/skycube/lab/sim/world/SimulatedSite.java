@@ -199,7 +199,10 @@ public final class SimulatedSite {
 
     private boolean mayBePostponed() {
         return FleetStandingCheck.mayBePostponed(
-                layout, catalog().fleet(), log.state().hubCheckResults());
+                layout.name(),
+                layout.since() != Long.MIN_VALUE,
+                catalog().fleet(),
+                log.state().hubCheckResults());
     }
 
     private void noteChecksOfLog(SimulatedNode leader) {
