@@ -34,7 +34,9 @@ import skycube.hub.model.RegistrationResult.Unconfirmed;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -253,6 +255,26 @@ class CatalogQuorumTest {
 
         assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Registered.class);
         assertThat(delete(hubs, EAST, "old")).isEqualTo(DeletionResult.UNCONFIRMED);
+    }
+
+    @Test
+    @KnownBug(
+            value = "hubs that have heard no site take the cluster for a new one",
+            failsWith = "the acknowledged query")
+    void aQueryThatSuchHubsAcknowledgeOutlastsAnotherLossOfTheirDisks() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        IntStream.range(0, 3).forEach(hubs::stopSite);
+        List.of(EAST, WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
+        hubs.run(20);
+        boolean isAcknowledged = hubs.put(EAST, "new", COUNT) instanceof Registered;
+
+        List.of(EAST, WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
+        hubs.world().sites().forEach(site -> site.nodes().forEach(SimulatedNode::start));
+        hubs.run(30);
+
+        assertThat(hubs.hub(EAST).query("new").isPresent())
+                .as("the acknowledged query")
+                .isEqualTo(isAcknowledged);
     }
 
     @Test
