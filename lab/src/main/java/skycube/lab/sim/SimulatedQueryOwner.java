@@ -29,6 +29,7 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
+import skycube.wire.vote.Quorum;
 
 /** Puts one query, trying either hub until it is acknowledged, has it read at both, and perhaps deletes it. */
 final class SimulatedQueryOwner {
@@ -227,7 +228,7 @@ final class SimulatedQueryOwner {
         acknowledgingLogs = having.stream().map(SimulatedSite::log).toList();
         wasAcknowledgedByMajority = voters >= 3;
         Promise.QUERIES_ARE_KEPT.require(
-                votersHaving >= (voters + 1) / 2,
+                votersHaving >= (voters == 0 ? 0 : Quorum.forClaims(voters)),
                 "%s is %s, although only %d of %d sites have that change",
                 name,
                 stage,
