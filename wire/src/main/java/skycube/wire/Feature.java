@@ -8,6 +8,9 @@ public enum Feature {
     /** The hubs tell each other which windows of each rule they have judged, by {@link PeerMessage.WindowsJudged}. */
     JUDGED_WINDOWS(10),
 
+    /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
+    STORED_PARKED_RANGES(10),
+
     /**
      * A site's log remembers unnamed batches for a day, lets a producer reuse the name of an ended lease, and puts off old records after
      * every start on disks that may be old. These rules decide what a stored entry means, so a log whose fleet has format 8 keeps the earlier ones.

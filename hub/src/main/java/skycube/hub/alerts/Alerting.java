@@ -278,6 +278,11 @@ public final class Alerting {
         }
 
         @Override
+        public boolean needsEveryPosition() {
+            return false;
+        }
+
+        @Override
         public void onSettled(long before) {
             if (!hasEnded) {
                 runner.onSettled(before);

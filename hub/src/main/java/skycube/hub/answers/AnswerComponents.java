@@ -25,6 +25,7 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlans;
+import skycube.hub.answers.windows.WindowBacklog;
 import skycube.hub.asks.SiteOrders;
 import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.SyncedWindows;
@@ -37,6 +38,7 @@ import skycube.hub.migration.LegacyFinalsMigration;
 import skycube.hub.migration.LegacyOpenWindowsMigration;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
+import skycube.hub.model.WindowCounts;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
 import skycube.wire.Fleet;
@@ -206,7 +208,10 @@ public final class AnswerComponents implements AnswerMessageListener {
         if (knowledge.setAlternatives(versions)) {
             sharedPlans.all().stream()
                     .filter(sharedPlan -> sharedPlan.plan().usesRegion())
-                    .forEach(sharedPlan -> sharedPlan.pendingAnswers().values().forEach(PendingAnswer::touch));
+                    .forEach(sharedPlan -> {
+                        sharedPlan.pendingAnswers().values().forEach(PendingAnswer::touch);
+                        sharedPlan.backlogs().forEach(WindowBacklog::wantAll);
+                    });
         }
     }
 
@@ -340,6 +345,18 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** See {@link WindowExpiry#knowsRetention}. */
     public boolean knowsRetention() {
         return expiry.knowsRetention();
+    }
+
+    public WindowCounts windowCounts() {
+        return new WindowCounts(
+                sharedPlans.all().stream()
+                        .mapToLong(plan -> plan.pendingAnswers().size())
+                        .sum(),
+                sharedPlans.all().stream()
+                        .flatMap(plan -> plan.backlogs().stream())
+                        .mapToLong(backlog -> backlog.parked().windows())
+                        .sum(),
+                scheduler.timesParked());
     }
 
     public SharedPlans plans() {

@@ -12,6 +12,7 @@ import skycube.hub.answers.evaluating.SiteChangeDetector;
 import skycube.hub.answers.policy.AnswerClock;
 import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.policy.HubKnowledgeTracker;
+import skycube.hub.answers.policy.SiteReach;
 import skycube.hub.answers.reading.WindowExpiry;
 import skycube.hub.answers.windows.DueQueue;
 import skycube.hub.answers.windows.EvaluationSchedule.Urgency;
@@ -19,6 +20,7 @@ import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.answers.windows.SharedPlans;
+import skycube.hub.answers.windows.WindowBacklog;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.links.LinkState;
 
@@ -51,6 +53,7 @@ final class AnswerScheduler {
     private final Evaluator evaluator;
     private final SiteChangeDetector siteChanges;
     private final EvaluationPolicy policy;
+    private final BacklogScheduler backlogs;
     private final DueQueue<SharedPlan> dueQueue;
 
     private long roundAt = Now.LONG_AGO;
@@ -84,7 +87,12 @@ final class AnswerScheduler {
         this.evaluator = evaluator;
         siteChanges = new SiteChangeDetector(ledger.siteNumbers());
         policy = new EvaluationPolicy(ledger, siteChanges);
+        backlogs = new BacklogScheduler(ledger.siteNumbers());
         dueQueue = sharedPlans.dueQueue();
+    }
+
+    long timesParked() {
+        return backlogs.timesParked();
     }
 
     void poll(Now now) {
@@ -94,7 +102,8 @@ final class AnswerScheduler {
         roundAt = now.elapsed();
         links.sites().time().noteSeals(now);
         policy.onRoundBegun(links.sites().usualWaitMillis(now));
-        noticeGeneralChanges(knowledge.current());
+        var reach = new SiteReach(knowledge.current().sites(), ledger.siteNumbers());
+        noticeGeneralChanges(knowledge.current(), reach);
         List<SharedPlan> plans = dueQueue
                 .take(POLLED_WINDOWS, plan -> 1 + plan.pendingAnswers().size(), now)
                 .stream()
@@ -105,7 +114,11 @@ final class AnswerScheduler {
         clock.reviewDoubt(knowledge.current().sites());
         expiry.giveUpLost(plans, knowledge.current(), recovery::onFinalsMissing);
         HubKnowledge hub = knowledge.beginRound(sharedPlans.pendingAnswers());
-        plans.forEach(plan -> visit(plan, hub));
+        for (SharedPlan plan : plans) {
+            visit(plan, hub);
+            backlogs.visit(plan, confirmedTime, reach, hub);
+        }
+        backlogs.wake(reach, now);
         if (budget.isTrimDue(now)) {
             budget.trim(sharedPlans.all(), ledger, now);
             hub.sites()
@@ -116,10 +129,13 @@ final class AnswerScheduler {
     }
 
     /** Wakes the plans for what concerns them all. These events are rare. */
-    private void noticeGeneralChanges(HubKnowledge hub) {
+    private void noticeGeneralChanges(HubKnowledge hub, SiteReach reach) {
         BitSet changed = siteChanges.take(hub);
         if (!changed.isEmpty()) {
             sharedPlans.pendingAnswers().forEach(pending -> pending.onChangeOf(changed));
+            sharedPlans.all().stream()
+                    .filter(plan -> !plan.followedQueries().isEmpty())
+                    .forEach(plan -> plan.backlogs().forEach(backlog -> backlog.onChangeOf(changed, reach)));
         }
         sharedPlans.onFinalsExpired(links.sites().time().expiredBy());
         long offset = hub.time() - hub.now().elapsed();
@@ -136,6 +152,7 @@ final class AnswerScheduler {
             plan.queries().forEach(query -> query.openWindows(clock.time(), confirmedTime, expiry.keptFrom(query)));
             plan.onWindowsOpened();
         }
+        plan.backlogs().forEach(WindowBacklog::keepOldestOpen);
         boolean isUnfinished = plan.nextStart() <= clock.time();
         for (LiveQueryState query : plan.followedQueries()) {
             if (clock.wasInDoubt()) {

@@ -2,11 +2,15 @@ package skycube.hub.answers;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import skycube.cube.Span;
+import skycube.hub.answers.windows.ParkedRanges;
 import skycube.hub.answers.windows.PendingAnswer;
+import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.BacklogForecast;
 import skycube.hub.model.SiteNumbers;
@@ -17,37 +21,35 @@ import skycube.hub.model.SiteNumbers;
  */
 final class OverdueWindowCounter {
     /** Both are by the number of a site. */
-    private final Map<Integer, Integer> counts = new HashMap<>();
+    private final Map<Integer, Long> counts = new HashMap<>();
 
     private final Map<Integer, List<BacklogForecast.Unsent>> unsent = new HashMap<>();
 
+    private final LongFunction<BitSet> dueSites;
+    private final Map<Long, BitSet> dueByEnd = new HashMap<>();
+    private final Map<BitSet, Long> countBySites = new HashMap<>();
+
+    /** For each set of sites, the windows by view. */
+    private final Map<BitSet, Map<Long, Long>> unsentBySites = new HashMap<>();
+
     /** @param dueSites gives the sites that should have completed a window that ends at some time */
-    OverdueWindowCounter(List<PendingAnswer> ended, LongFunction<BitSet> dueSites) {
-        var dueByEnd = new HashMap<Long, BitSet>();
-        var countBySites = new HashMap<BitSet, Integer>();
-        var unsentByWindow = new HashMap<WindowId, BitSet>();
-        for (PendingAnswer pending : ended) {
-            BitSet due = dueByEnd.computeIfAbsent(pending.window().end(), dueSites::apply);
-            if (due.isEmpty()) {
-                continue;
-            }
-            countBySites.merge(SiteNumbers.both(pending.asks().sites(), due), 1, Integer::sum);
-            unsentByWindow
-                    .computeIfAbsent(pending.windowId(), _ -> new BitSet())
-                    .or(SiteNumbers.both(pending.asks().sitesToRestart(), due));
-        }
-        countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Integer::sum)));
-        var windowsBySites = new HashMap<BitSet, List<WindowId>>();
-        unsentByWindow.forEach((window, sites) -> listAt(windowsBySites, sites).add(window));
-        windowsBySites.forEach((sites, windows) -> {
-            BacklogForecast.Unsent shared = BacklogForecast.Unsent.of(windows);
-            sites.stream().forEach(site -> listAt(unsent, site).add(shared));
+    OverdueWindowCounter(List<PendingAnswer> ended, Collection<SharedPlan> plans, LongFunction<BitSet> dueSites) {
+        this.dueSites = dueSites;
+        countOpen(ended);
+        plans.forEach(plan -> plan.backlogs().forEach(backlog -> countParked(plan, backlog.parked())));
+        countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Long::sum)));
+        unsentBySites.forEach((sites, byView) -> {
+            var shared = new BacklogForecast.Unsent(
+                    byView.values().stream().mapToLong(Long::longValue).sum(), byView);
+            sites.stream()
+                    .forEach(site ->
+                            unsent.computeIfAbsent(site, _ -> new ArrayList<>()).add(shared));
         });
     }
 
     /** A window counts once for each plan. */
     int count(int site) {
-        return counts.getOrDefault(site, 0);
+        return (int) Math.min(counts.getOrDefault(site, 0L), Integer.MAX_VALUE);
     }
 
     /** Those of which the site has yet to say anything complete. A window counts once for each view. */
@@ -55,7 +57,35 @@ final class OverdueWindowCounter {
         return unsent.getOrDefault(site, List.of());
     }
 
-    private static <K, V> List<V> listAt(Map<K, List<V>> lists, K key) {
-        return lists.computeIfAbsent(key, _ -> new ArrayList<>());
+    private void countOpen(List<PendingAnswer> ended) {
+        var unsentByWindow = new HashMap<WindowId, BitSet>();
+        for (PendingAnswer pending : ended) {
+            BitSet due = dueFor(pending.window());
+            if (!due.isEmpty()) {
+                countBySites.merge(SiteNumbers.both(pending.asks().sites(), due), 1L, Long::sum);
+                unsentByWindow
+                        .computeIfAbsent(pending.windowId(), _ -> new BitSet())
+                        .or(SiteNumbers.both(pending.asks().sitesToRestart(), due));
+            }
+        }
+        unsentByWindow.forEach((window, sites) -> addUnsent(sites, window.view(), 1));
+    }
+
+    /** A range is overdue as soon as its oldest window is, and all of it counts as unsent. */
+    private void countParked(SharedPlan plan, ParkedRanges parked) {
+        parked.all().forEach(range -> {
+            Span oldest = parked.rhythm().window(range.from());
+            BitSet sites = SiteNumbers.both(range.sites(), dueFor(oldest));
+            countBySites.merge(sites, parked.windowsIn(range), Long::sum);
+            addUnsent(sites, plan.view(oldest), parked.windowsIn(range));
+        });
+    }
+
+    private void addUnsent(BitSet sites, long view, long windows) {
+        unsentBySites.computeIfAbsent(sites, _ -> new HashMap<>()).merge(view, windows, Long::sum);
+    }
+
+    private BitSet dueFor(Span window) {
+        return dueByEnd.computeIfAbsent(window.end(), dueSites::apply);
     }
 }

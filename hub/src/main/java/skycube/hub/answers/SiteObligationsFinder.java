@@ -103,6 +103,7 @@ final class SiteObligationsFinder {
         List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
         var owed = new OverdueWindowCounter(
                 all.stream().filter(pending -> pending.window().end() <= time).toList(),
+                sharedPlans.all(),
                 end -> setOf(sites.all().stream().filter(site -> isDue(site, time - end))));
         List<PendingAnswer> toMerge =
                 all.stream().filter(pending -> pending.merge().groups() > 0).toList();

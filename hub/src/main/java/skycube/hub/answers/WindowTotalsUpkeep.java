@@ -2,6 +2,7 @@ package skycube.hub.answers;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.evaluating.EvaluationBudget;
@@ -63,8 +64,16 @@ final class WindowTotalsUpkeep {
 
     void discardUnneeded(long time, Now now) {
         trimPanes(now);
-        windowStore.release(sharedPlans::needs);
+        windowStore.release(sharedPlans::isOpen);
         long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
+        Set<String> absent = links.sites().inService(now).stream()
+                .filter(site -> !site.isReachable(now))
+                .map(site -> site.site().name())
+                .collect(Collectors.toSet());
+        windowStore.shelve(
+                id -> id.window().end() <= time && !sharedPlans.isOpen(id) && sharedPlans.needs(id),
+                sharedPlans::unfinished,
+                absent::contains);
         windowStore.tidy(
                 windowId -> isWorthKeeping(windowId, time, horizon),
                 sharedPlans::unfinished,

@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -25,6 +27,8 @@ import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Now;
 import skycube.cube.ViewShape;
+import skycube.hub.ledger.ShelvedWindows.ShelfId;
+import skycube.hub.ledger.SiteQuota.Usage;
 import skycube.hub.model.HeapShare;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -34,7 +38,7 @@ import skycube.wire.StatelessValueCodec;
 /**
  * Holds the windows' totals. All are on disk, and those in use are in memory too. Several threads may find windows, and add those of different views.
  *
- * <p>The windows in memory, the index of them all, the coverage marks and the frames in hand share half of the heap. So any window may leave memory
+ * <p>The windows in memory, the index of all but the {@link ShelvedWindows}, the coverage marks and the frames in hand share half of the heap. So any window may leave memory
  * whenever one is loaded or grows, and one that has changed must not be looked for again until its changes are written.
  */
 final class WindowCache {
@@ -49,6 +53,9 @@ final class WindowCache {
     private static final long OPEN_IDLE_MILLIS = 40_000;
 
     private static final int MOST_DISCARDED_AT_ONCE = 20_000;
+
+    /** Fewer than can be discarded, so that they do not pile up. */
+    private static final int MOST_RECALLED_AT_ONCE = 10_000;
 
     private static final class Slot {
         /** Null while no fact has come. */
@@ -81,6 +88,7 @@ final class WindowCache {
     private final Store store;
     private final WorkerPool workerPool;
     private final Map<WindowId, Slot> slots = new ConcurrentHashMap<>();
+    private final ShelvedWindows shelved = new ShelvedWindows();
     private final long maxHeapBytes;
     /** The windows are trimmed whenever they have grown by this much, and may always keep as much. */
     private final long stepBytes;
@@ -99,7 +107,7 @@ final class WindowCache {
         this.store = store;
         this.workerPool = workerPool;
         now = start.elapsed();
-        readIndex(INDEX.prefix());
+        readIndex(INDEX.prefix(), start.wall() - IDLE_MILLIS);
         // Every site will be waiting by the time that these are first needed.
         Iterator<WindowId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
@@ -111,7 +119,7 @@ final class WindowCache {
 
     @Nullable
     WindowTotals find(WindowId id) {
-        Slot slot = slots.get(id);
+        Slot slot = slotOf(id);
         if (slot == null) {
             return null;
         }
@@ -137,18 +145,41 @@ final class WindowCache {
 
     /** Takes up the windows whose stored entries have that prefix. */
     void readIndex(byte[] prefix) {
-        var shapes = new HashMap<ViewShape, ViewShape>();
-        store.scan(prefix, (key, value) -> {
-            var in = new ByteReader(value);
-            Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
-            slot.wasCleared = in.flag();
-            slot.shape = in.flag() ? shapes.computeIfAbsent(StatelessValueCodec.readShape(in), shape -> shape) : null;
-            slot.hasLostTotals = in.remaining() > 0 && in.flag();
-            slot.usedAt = now;
-            if (in.remaining() == 0 && slot.shape != null) {
-                outdated.add(WindowId.ofKey(key));
+        readIndex(prefix, Long.MIN_VALUE);
+    }
+
+    /**
+     * Takes the parked windows off the heap that have been neither in memory nor used for so long. So go the entries that are left of
+     * discarded windows for an absent site. All entries must have been written.
+     */
+    void shelve(long idleMillis, Predicate<WindowId> isParked, Predicate<String> isAbsent) {
+        slots.forEach((id, slot) -> {
+            if (slot.wasCleared && slot.shape == null && !slot.hasLostTotals && isAbsent.test(slot.charge.site())) {
+                shelved.addCleared(id, slot.charge.site());
+                slots.remove(id);
+            } else if (slot.windowTotals == null
+                    && now - slot.usedAt >= idleMillis
+                    && !slot.charge.pinsHeap()
+                    && isParked.test(id)) {
+                shelved.add(id, slot.charge);
+                slots.remove(id);
             }
         });
+    }
+
+    /**
+     * Takes up some of the shelves that have no needed window left, so that their windows can be discarded.
+     *
+     * @param neededFrom by view, the start of the oldest window that is not final
+     */
+    void recallUnneeded(LongUnaryOperator neededFrom, Predicate<String> isAbsent) {
+        int before = slots.size();
+        for (ShelfId shelf : shelved.unneeded(neededFrom, isAbsent)) {
+            if (slots.size() - before < MOST_RECALLED_AT_ONCE) {
+                readIndex(shelf.prefix());
+                shelved.remove(shelf);
+            }
+        }
     }
 
     /** Rewrites the totals of a release without nulls in their views' present shapes. Those that cannot be are lost. */
@@ -212,15 +243,26 @@ final class WindowCache {
 
     /** Changes every window in turn, and leaves in memory only those that were there. */
     void forEach(Consumer<WindowTotals> change) {
-        for (WindowId id : slots.keySet().stream().sorted().toList()) {
-            boolean wasInMemory = isInMemory(id);
-            if (find(id) instanceof WindowTotals windowTotals) {
-                change.accept(windowTotals);
-                slots.computeIfPresent(id, (_, slot) -> {
-                    slot.windowTotals = wasInMemory ? windowTotals : null;
-                    return slot;
-                });
-            }
+        var known = new TreeSet<>(slots.keySet());
+        known.forEach(id -> change(id, change));
+        for (ShelfId shelf : shelved.all()) {
+            var ids = new ArrayList<WindowId>();
+            store.scan(shelf.prefix(), (key, _) -> ids.add(WindowId.ofKey(key)));
+            ids.stream().filter(id -> !known.contains(id)).forEach(id -> {
+                change(id, change);
+                slots.remove(id);
+            });
+        }
+    }
+
+    private void change(WindowId id, Consumer<WindowTotals> change) {
+        boolean wasInMemory = isInMemory(id);
+        if (find(id) instanceof WindowTotals windowTotals) {
+            change.accept(windowTotals);
+            slots.computeIfPresent(id, (_, slot) -> {
+                slot.windowTotals = wasInMemory ? windowTotals : null;
+                return slot;
+            });
         }
     }
 
@@ -229,8 +271,10 @@ final class WindowCache {
         return requireNonNull(slots.get(id)).charge;
     }
 
-    Stream<WindowCostAttribution> charges() {
-        return slots.values().stream().map(slot -> slot.charge);
+    /** Gives all that is charged to the sites, in many parts for each. */
+    void forEachCharge(BiConsumer<String, Usage> visitor) {
+        slots.values().forEach(slot -> visitor.accept(slot.charge.site(), slot.charge.usage()));
+        shelved.forEachCharge(visitor);
     }
 
     boolean isInMemory(WindowId id) {
@@ -249,12 +293,11 @@ final class WindowCache {
     }
 
     boolean hasLostTotals(WindowId id) {
-        return slots.get(id) instanceof Slot slot && slot.hasLostTotals;
+        return slotOf(id) instanceof Slot slot && slot.hasLostTotals;
     }
 
     boolean wasCleared(WindowId id) {
-        Slot slot = slots.get(id);
-        return slot != null && slot.wasCleared;
+        return slotOf(id) instanceof Slot slot && slot.wasCleared;
     }
 
     /** Some of those that are not needed, and have not been used for so long. A site can make a million, and each takes time to discard. */
@@ -302,7 +345,7 @@ final class WindowCache {
         changes.accept(index(id, slot));
     }
 
-    /** Lets go of the sealed windows that no answer needs any more. They linger on the disk. All their entries must have been written. */
+    /** Lets go of the sealed windows that no open answer needs. They stay on the disk. All their entries must have been written. */
     void release(Predicate<WindowId> isNeeded) {
         slots.forEach((id, slot) -> {
             if (slot.windowTotals instanceof WindowTotals totals && !totals.isOpen() && !isNeeded.test(id)) {
@@ -352,6 +395,46 @@ final class WindowCache {
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(use -> -use.at))
                 .toList();
+    }
+
+    /** Takes the window's entry from the disk if it is shelved. */
+    private @Nullable Slot slotOf(WindowId id) {
+        Slot known = slots.get(id);
+        return known != null || !shelved.mayHave(id)
+                ? known
+                : slots.computeIfAbsent(
+                        id,
+                        _ -> store.get(id.key(INDEX).toArray()) instanceof byte[] entry
+                                ? readSlot(new ByteReader(entry))
+                                : null);
+    }
+
+    /** Those that end before that time are shelved at once, unless they wait for {@link #addNullCounts}. */
+    private void readIndex(byte[] prefix, long shelvedBefore) {
+        var shapes = new HashMap<ViewShape, ViewShape>();
+        store.scan(prefix, (key, value) -> {
+            WindowId id = WindowId.ofKey(key);
+            var in = new ByteReader(value);
+            Slot slot = readSlot(in);
+            boolean isOutdated = in.remaining() == 0 && slot.shape != null;
+            if (!isOutdated && id.window().end() < shelvedBefore) {
+                shelved.add(id, slot.charge);
+            } else if (slots.putIfAbsent(id, slot) == null && slot.shape != null) {
+                slot.shape = shapes.computeIfAbsent(slot.shape, shape -> shape);
+                if (isOutdated) {
+                    outdated.add(id);
+                }
+            }
+        });
+    }
+
+    private Slot readSlot(ByteReader in) {
+        var slot = new Slot();
+        slot.wasCleared = in.flag();
+        slot.shape = in.flag() ? StatelessValueCodec.readShape(in) : null;
+        slot.hasLostTotals = in.remaining() > 0 && in.flag();
+        slot.usedAt = now;
+        return slot;
     }
 
     /** Whether it has a sum, a distribution, or the keys of exact values.  */

@@ -25,6 +25,10 @@ final class WindowCostAttribution {
         return new Usage(diskBytes, INDEX_BYTES + pinnedBytes);
     }
 
+    boolean pinsHeap() {
+        return pinnedBytes > 0;
+    }
+
     /** Makes it that site's, as when the site's coverage mark alone keeps an entry for the window. */
     void assignTo(String owner) {
         site = owner;

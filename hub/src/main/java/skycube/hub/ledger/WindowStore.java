@@ -224,10 +224,28 @@ public final class WindowStore {
         return apply(arrivals, List.of(), copies).sync();
     }
 
-    /** Takes the sealed windows out of memory that no answer needs any more. */
+    /** Takes the sealed windows out of memory that no open answer needs. */
     public void release(Predicate<WindowId> isNeeded) {
         synced.onChanging(Commit.empty(store));
         windowCache.release(isNeeded);
+    }
+
+    /**
+     * Leaves nothing in memory of the idle windows that wait for a site. Once no window on a shelf is needed, it takes them up again
+     * for {@link #tidy} to throw away.
+     *
+     * @param unfinished by view, each query's windows from the oldest that is not final on
+     * @param isAbsent whether a site is in service, but out of reach
+     */
+    public void shelve(
+            Predicate<WindowId> isParked, LongFunction<List<WindowSeries>> unfinished, Predicate<String> isAbsent) {
+        synced.onChanging(Commit.empty(store));
+        windowCache.shelve(LINGER_MILLIS, isParked, isAbsent);
+        windowCache.recallUnneeded(
+                view -> unfinished.apply(view).stream()
+                        .mapToLong(WindowSeries::first)
+                        .reduce(Long.MAX_VALUE, Math::min),
+                isAbsent);
     }
 
     /**
@@ -283,7 +301,7 @@ public final class WindowStore {
 
     private void recountQuota() {
         quota.clear();
-        windowCache.charges().forEach(charge -> quota.add(charge.site(), charge.usage()));
+        windowCache.forEachCharge(quota::add);
     }
 
     /** Moves each view's coverage, and hands its reports to the view's applier. */

@@ -6,10 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.ledger.WindowId;
 import skycube.wire.FrameMessage;
 import skycube.wire.Report;
 
@@ -43,12 +41,6 @@ public final class BacklogForecast {
 
     /** Some windows, counted by view. Many sites' debts can share one. */
     public record Unsent(long windows, Map<Long, Long> byView) {
-        public static Unsent of(List<WindowId> windows) {
-            return new Unsent(
-                    windows.size(),
-                    windows.stream().collect(Collectors.groupingBy(WindowId::view, Collectors.counting())));
-        }
-
         private Stream<Long> viewsAmong(Set<Long> views) {
             return views.size() < byView.size()
                     ? views.stream().filter(byView::containsKey)

@@ -18,6 +18,14 @@ public interface AnswerFollower {
 
     void onAnswer(Answer answer);
 
+    /**
+     * Whether it needs a new revision when only a site's position has grown, and no total has. If no follower does, the windows that a
+     * silent producer holds are parked between changes of their totals.
+     */
+    default boolean needsEveryPosition() {
+        return true;
+    }
+
     /** The query was deleted. */
     void onEnd();
 

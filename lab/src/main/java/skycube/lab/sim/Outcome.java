@@ -11,6 +11,7 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
  *
  * @param violation the first broken promise, which ended it at {@code endedAt}
  * @param digest equal for two runs in which the same messages were sent and the same answers read, at the same times
+ * @param timesParked how often either hub has parked a window
  * @param backfillMillis from the mending of the last fault until every window that had ended by then was final at both
  *     hubs
  * @param uplinkBytes by site
@@ -23,6 +24,7 @@ public record Outcome(
         long digest,
         long answers,
         long degradedAnswers,
+        long timesParked,
         long backfillMillis,
         List<Long> uplinkBytes,
         List<String> diary) {

@@ -67,6 +67,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "Draws other scenarios, with that many sites. A seed of 100 takes about 1 GB.")
     private @Nullable Integer sites;
 
+    // Finds bugs in parking, which the usual short outages seldom reach. It is off so that recorded seeds keep their
+    // faults. Turn it on after a change to the hub's answers or ledger. See journal/decisions/parking.md.
+    @Option(names = "--absences", description = "Adds outages of minutes, to one site after another.")
+    private boolean absences;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -109,7 +114,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                 .flatMap(outcome -> outcome.violation().stream())
                 .collect(Collectors.groupingBy(Violation::promise, TreeMap::new, Collectors.counting()));
         System.out.printf(
-                "%,d seeds, %,d virtual minutes, %,d answers checked (%,d degraded); violations: %s%n",
+                "%,d seeds, %,d virtual minutes, %,d answers checked (%,d degraded), %,d windows parked in %,d seeds; violations: %s%n",
                 outcomes.size(),
                 outcomes.stream()
                                 .mapToLong(outcome -> outcome.endedAt() - VirtualTimeScheduler.EPOCH)
@@ -117,6 +122,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                         / 60_000,
                 outcomes.stream().mapToLong(Outcome::answers).sum(),
                 outcomes.stream().mapToLong(Outcome::degradedAnswers).sum(),
+                outcomes.stream().mapToLong(Outcome::timesParked).sum(),
+                outcomes.stream().filter(outcome -> outcome.timesParked() > 0).count(),
                 broken.isEmpty() ? "none" : broken);
         return broken.isEmpty() ? 0 : 1;
     }
@@ -147,7 +154,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario scenario = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
+        Scenario asked = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
+        Scenario scenario = absences ? AbsenceScenarios.in(asked) : asked;
         if (trace) {
             System.out.println(scenario);
         }

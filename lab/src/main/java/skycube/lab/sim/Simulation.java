@@ -16,6 +16,7 @@ import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Bottleneck;
+import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
@@ -216,6 +217,7 @@ public final class Simulation {
                 world.timeline().digest(),
                 answers,
                 degradedAnswers,
+                world.hubs().stream().mapToLong(SimulatedHub::timesParked).sum(),
                 Math.max(0, lastOwedAt - excuses.healedAt()),
                 bytes,
                 administrator.diary());

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import skycube.lab.sim.work.CountsSteps;
 import skycube.lab.sim.work.StepCounter;
 import skycube.lab.sim.work.Work;
-import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 
 /** How a hub's work grows with the sites, the queries and the windows that wait. It is counted in steps, so no clock matters. */
@@ -78,14 +77,12 @@ class HubWorkTest {
     }
 
     @Test
-    @KnownBug(value = "each round visits the windows that wait", failsWith = "steps")
     @CountsSteps
     void workStaysLevelWhileASiteIsAway() {
         requireGrowthOfAtMost(1.05, absence().early().work(), absence().late().work());
     }
 
     @Test
-    @KnownBug(value = "windows that wait stay on the heap", failsWith = "windows on the heap")
     @CountsSteps
     void windowsThatWaitForAnAbsentSiteLeaveTheHeap() {
         assertThat(absence().late().windowsOnHeap())

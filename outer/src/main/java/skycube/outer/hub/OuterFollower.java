@@ -236,6 +236,11 @@ final class OuterFollower {
         }
 
         @Override
+        public boolean needsEveryPosition() {
+            return follower.needsEveryPosition();
+        }
+
+        @Override
         public void onCopied(Span window) {
             follower.onCopied(window);
         }

@@ -78,6 +78,13 @@ public final class RefinementScheduler {
         return new NextVisit(isUnfinished, nextCopyAt);
     }
 
+    /** Whether the other hub is due to be asked about the window, or must reply before the window can go on. */
+    public static boolean needsOtherHub(PendingAnswer pending, HubKnowledge hub) {
+        return pending.inquiry().isAwaited()
+                || !pending.missedFrames().bySite(hub.now()).isEmpty()
+                || copyDueAt(pending, hub) <= hub.now().elapsed();
+    }
+
     private static boolean isUnfinished(PendingAnswer pending, HubKnowledge hub) {
         return !pending.missedFrames().bySite(hub.now()).isEmpty()
                 || (hub.isOtherHubUp() && copyDueAt(pending, hub) <= hub.now().elapsed())

@@ -80,6 +80,7 @@ final class Subscription implements QueryFollower {
             query.newestCopy().ifPresent(follower::onCopied);
             query.newestFinal(time).ifPresent(answer -> subscription.show(AnswerVersion.ofFinal(answer)));
             query.pendingAnswers().forEach(subscription::showCurrent);
+            query.backlog().parked().want(query.windows().first(), Long.MAX_VALUE);
         }
     }
 
@@ -152,6 +153,9 @@ final class Subscription implements QueryFollower {
     }
 
     private void showPresent(Span window) {
+        if (query.hasParked(window)) {
+            query.backlog().parked().want(window.start(), window.start() + 1);
+        }
         Optional.ofNullable(sharedPlan.pendingAnswers().get(window))
                 .ifPresentOrElse(
                         this::showCurrent,
@@ -205,12 +209,12 @@ final class Subscription implements QueryFollower {
         return window.start() >= replay.first() && window.start() <= replayUpTo;
     }
 
-    /** Skips the windows that are neither open nor in an hour with stored finals. One that is opened later is published then. */
+    /** Skips the windows that are not open, not parked, and not in an hour with stored finals. One that is opened later is published then. */
     private WindowSeries pastEmptyHours(WindowSeries windows) {
         Span first = windows.window(windows.first());
         Span open = sharedPlan.pendingAnswers().ceilingKey(first);
+        long unfinished = Math.min(open == null ? Long.MAX_VALUE : open.start(), query.oldestParkedFrom(first.start()));
         long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - windows.length();
-        return windows.startingFrom(
-                Math.min(Math.min(stored, replayUpTo + 1), open == null ? Long.MAX_VALUE : open.start()));
+        return windows.startingFrom(Math.min(Math.min(stored, replayUpTo + 1), unfinished));
     }
 }

@@ -16,7 +16,7 @@ import skycube.hub.links.LinkState;
 import skycube.hub.model.AnswerReply;
 
 /**
- * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
+ * The one place where a hub decides that a window has expired. A window that is open or parked does so only if it can never be final:
  * a site that counts in it, or did in a lost final, no longer has it, and neither has the other hub. Any other window expires by its age, measured by
  * the sites' seals. Both verdicts are stored, so neither a restart nor a longer retention undoes them. Only a whole final
  * answer from the other hub does.
@@ -73,8 +73,9 @@ public final class WindowExpiry {
 
     /** Empty if the query has that window, or still owes it. */
     Optional<AnswerReply> verdictOn(LiveQueryState query, Span window) {
-        boolean isTooOld =
-                !query.sharedPlan().pendingAnswers().containsKey(window) && query.expiresAt(window) <= sealed();
+        boolean isTooOld = !query.sharedPlan().pendingAnswers().containsKey(window)
+                && !query.hasParked(window)
+                && query.expiresAt(window) <= sealed();
         if (isTooOld && (window.end() <= query.expiredBy() || knowsRetention())) {
             return Optional.of(tooOld(query.sharedPlan()));
         }

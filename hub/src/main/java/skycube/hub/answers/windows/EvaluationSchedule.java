@@ -107,6 +107,11 @@ public final class EvaluationSchedule {
         return !isEvaluating() && ripeAt == NEVER;
     }
 
+    /** Whether it has no news at all, and no evaluation is queued or under way. */
+    boolean isAtRest() {
+        return state == State.IDLE && !hasNews();
+    }
+
     public boolean isEvaluating() {
         return state == State.EVALUATING || state == State.OUTDATED;
     }

@@ -3,7 +3,6 @@ package skycube.hub.answers.windows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +25,7 @@ public final class LiveQueryState {
     /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
     private static final long RECENT_MILLIS = 600_000;
 
-    private static final int OLD_AT_ONCE = 64;
     private static final int SPARE_VERDICTS = 4;
-
-    /**
-     * Windows that only wait for an absent site leave room for older ones, until this many are open for each query. Each takes
-     * under a kilobyte.
-     */
-    private static final int MAX_OPEN = 4_096;
 
     /** It bounds the work of one turn, however far the time has leapt ahead. */
     private static final int COMING_AT_ONCE = 500;
@@ -48,6 +40,7 @@ public final class LiveQueryState {
 
     private final QueryDefinition definition;
     private final SharedPlan sharedPlan;
+    private final WindowBacklog backlog;
     private final FinalAnswerStore finals;
     private final List<QueryFollower> subscriptions = new ArrayList<>();
     private Optional<Span> newestCopy = Optional.empty();
@@ -61,9 +54,8 @@ public final class LiveQueryState {
     private WindowSeries old;
 
     private @Nullable WindowSeries coming;
+    /** It falls as old windows are opened, newest first. */
     private long recentFrom = Long.MAX_VALUE;
-    /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
-    private long oldBefore;
 
     /** When this process first opened the query's windows, or last found that its time had been wrong. */
     private long startedAt = Long.MIN_VALUE;
@@ -75,6 +67,7 @@ public final class LiveQueryState {
         this.definition = definition;
         this.sharedPlan = sharedPlan;
         this.finals = finals;
+        backlog = sharedPlan.backlogOf(definition.windows());
         old = definition.windows().startingFrom(finalBefore);
     }
 
@@ -84,6 +77,10 @@ public final class LiveQueryState {
 
     public SharedPlan sharedPlan() {
         return sharedPlan;
+    }
+
+    public WindowBacklog backlog() {
+        return backlog;
     }
 
     public WindowSeries windows() {
@@ -100,6 +97,11 @@ public final class LiveQueryState {
 
     boolean hasFollowers() {
         return !subscriptions.isEmpty();
+    }
+
+    boolean hasFollowerOfPositions() {
+        return subscriptions.stream()
+                .anyMatch(subscription -> subscription.follower().needsEveryPosition());
     }
 
     /** The start of the oldest window that may not be final. */
@@ -134,7 +136,9 @@ public final class LiveQueryState {
     }
 
     private long oldestUnfinished(Predicate<PendingAnswer> counts) {
-        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
+        long unopened = Math.min(
+                coming == null || old.first() < recentFrom ? old.first() : coming.first(),
+                oldestParkedFrom(windows().first()));
         for (var open : sharedPlan.pendingAnswers().entrySet()) {
             if (windows().has(open.getKey()) && counts.test(open.getValue())) {
                 return Math.min(open.getKey().start(), unopened);
@@ -153,8 +157,23 @@ public final class LiveQueryState {
         return definition.createdAt() + sharedPlan.finalsMillis() > time;
     }
 
+    /** Whether that is one of its windows, and has yet to be opened or woken. */
     public boolean hasUnopened(Span window) {
-        return (old.has(window) && window.start() < recentFrom) || (coming != null && coming.has(window));
+        return (old.has(window) && window.start() < recentFrom)
+                || (coming != null && coming.has(window))
+                || hasParked(window);
+    }
+
+    public boolean hasParked(Span window) {
+        return windows().has(window) && backlog.parked().has(window);
+    }
+
+    /** The start of its oldest parked window from that time on, or the greatest long. */
+    public long oldestParkedFrom(long time) {
+        return backlog.parked()
+                .oldestFrom(Math.max(time, windows().first()))
+                .map(Span::start)
+                .orElse(Long.MAX_VALUE);
     }
 
     /** An answer is kept from its window's end on, or from when it was asked for if that is later. */
@@ -183,25 +202,34 @@ public final class LiveQueryState {
         if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = coming.first();
-            oldBefore = recentFrom;
+
             startedAt = time;
         }
         for (int opened = 0;
                 coming.first() <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
                 opened++) {
-            open(coming.window(coming.first()));
+            if (!hasParked(coming.window(coming.first()))) {
+                open(coming.window(coming.first()));
+            }
             coming = next(coming);
         }
-        old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
-        for (long room = old.first() < recentFrom ? roomForOld() : 0; room > 0 && old.first() < recentFrom; room--) {
-            recentFrom -= old.slide();
-            sharedPlan.wake(); // If that window is final already, it leaves room for the next.
-            open(old.window(recentFrom));
+        if (!definition.isLookBack()) {
+            old = old.endingAfter(keptFrom);
+            backlog.noteOldWindowsOf(this);
+        } else if (hasOldWindowsToOpen()) {
+            var _ = openNewestOld(); // Somebody waits for its one window, so that takes no turn in the backlog.
         }
     }
 
+    /** Empty if that window is final, or is passed over with its parked neighbours. */
+    Optional<PendingAnswer> openNewestOld() {
+        Span window = old.window(recentFrom - old.slide());
+        recentFrom = backlog.parked().beginningOfRangeAt(window.start());
+        return hasParked(window) ? Optional.empty() : Optional.ofNullable(open(window));
+    }
+
     boolean hasOldWindowsToOpen() {
-        return old.first() < recentFrom;
+        return coming != null && old.first() < recentFrom;
     }
 
     /** The start of the next window to begin, once {@link #openWindows} has run. */
@@ -333,20 +361,6 @@ public final class LiveQueryState {
     private boolean hasRoom() {
         return sharedPlan.pendingAnswers().size()
                 < MAX_UNCONFIRMED * sharedPlan.queries().size();
-    }
-
-    private long roomForOld() {
-        Collection<PendingAnswer> opened = sharedPlan
-                .pendingAnswers()
-                .subMap(windows().window(recentFrom), windows().window(oldBefore))
-                .values();
-        boolean isCrowded = sharedPlan.pendingAnswers().size()
-                >= MAX_OPEN * sharedPlan.queries().size();
-        return OLD_AT_ONCE
-                - opened.stream()
-                        .filter(pending -> isCrowded || !pending.answer().isInArrears())
-                        .limit(OLD_AT_ONCE)
-                        .count();
     }
 
     private static WindowSeries next(WindowSeries series) {

@@ -123,7 +123,7 @@ public final class OpenAnswer {
     }
 
     /** Whether it has been seen to lack only sites that were out of reach. */
-    boolean isInArrears() {
+    private boolean isInArrears() {
         return arrearsAt != Now.LONG_AGO;
     }
 

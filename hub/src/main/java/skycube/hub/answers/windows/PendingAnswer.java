@@ -12,6 +12,7 @@ import skycube.cube.Span;
 import skycube.hub.answers.policy.Hold;
 import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.policy.ShowPolicy;
+import skycube.hub.answers.policy.SiteReach;
 import skycube.hub.answers.policy.WindowFacts;
 import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.revisions.AnswerProvenance;
@@ -60,6 +61,9 @@ public final class PendingAnswer implements WindowFacts {
 
     /** Whether its next evaluation goes by the whole window, although its plan has panes. */
     private boolean isWholeNext;
+
+    /** Whether it was opened from its {@link WindowBacklog}, and has not stalled since. */
+    private boolean isWaking;
 
     PendingAnswer(SharedPlan sharedPlan, Span window) {
         this.sharedPlan = sharedPlan;
@@ -141,7 +145,7 @@ public final class PendingAnswer implements WindowFacts {
         return state;
     }
 
-    /** False once it is final, given up, or no longer asked. */
+    /** False once it is final, given up, parked, or no longer asked. */
     public boolean isOpen() {
         return state.isWaiting();
     }
@@ -157,6 +161,24 @@ public final class PendingAnswer implements WindowFacts {
 
     public void setDormant(boolean isUnneeded) {
         isDormant = isUnneeded;
+    }
+
+    public boolean isWaking() {
+        return isWaking && isOpen();
+    }
+
+    public void setWaking(boolean isWoken) {
+        isWaking = isWoken;
+    }
+
+    /** Whether its last evaluation has been acted on and shown, and the hub has nothing else to do for it. */
+    public boolean isAtRest() {
+        return schedule.isAtRest()
+                && !awaitsKnowledge()
+                && !answer.isDelayed()
+                && !answer.hasReaders()
+                && !merge.isPaused()
+                && !merge.isUnderWay();
     }
 
     public boolean wasSeenRunning() {
@@ -358,6 +380,7 @@ public final class PendingAnswer implements WindowFacts {
 
     /** Readers have the answer before the final one while that is claimed and stored. */
     public void onAwaitingStore(long workMillis, Now now) {
+        asks = SiteAsks.NONE;
         endEvaluation(workMillis, now);
         answer.serveLastAnswer(now);
     }
@@ -409,6 +432,19 @@ public final class PendingAnswer implements WindowFacts {
         if (end(WindowState.GIVEN_UP)) {
             sharedPlan.onGivenUp(window);
         }
+    }
+
+    /** Leaves the window to its backlogs, until a site that it waits for can supply it. Returns false if one of them needs it open. */
+    public boolean park(SiteReach reach) {
+        List<WindowBacklog> backlogs = sharedPlan.backlogs().stream()
+                .filter(backlog -> backlog.concerns(window))
+                .toList();
+        if (!backlogs.stream().allMatch(backlog -> backlog.hasOpenBefore(window))) {
+            return false;
+        }
+        backlogs.forEach(backlog -> backlog.parked().add(window, asks.sites(), reach));
+        sharedPlan.withdraw(window);
+        return end(WindowState.PARKED);
     }
 
     public void drop(AnswerReply why) {

@@ -2,8 +2,10 @@ package skycube.hub.answers.windows;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.ExactPercentileView;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.windows.ParkedRanges.Rhythm;
 import skycube.hub.asks.PercentileBandPlanner;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.WindowId;
@@ -58,6 +61,7 @@ public final class SharedPlan {
 
     private final List<LiveQueryState> queries = new ArrayList<>();
     private final Set<LiveQueryState> followed = new LinkedHashSet<>();
+    private final Map<Rhythm, WindowBacklog> backlogs = new LinkedHashMap<>(2);
     private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
     private final NavigableMap<Span, PendingAnswer> readOnlyPendingAnswers =
             Collections.unmodifiableNavigableMap(pendingAnswers);
@@ -126,6 +130,7 @@ public final class SharedPlan {
         if (hasChanged) {
             panes.ifPresent(PaneCache::clear);
             pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
+            backlogs().forEach(WindowBacklog::wantAll);
         }
     }
 
@@ -331,16 +336,32 @@ public final class SharedPlan {
     void add(LiveQueryState query) {
         nextStart = Long.MIN_VALUE;
         queries.add(query);
+        query.backlog().add(query);
         stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
         wake();
     }
 
-    /** A window enters by {@link #open}, and leaves when its life ends. */
+    void remove(LiveQueryState query) {
+        queries.remove(query);
+        query.backlog().remove(query);
+        backlogs.values().removeIf(backlog -> !backlog.hasQueries());
+    }
+
+    public Collection<WindowBacklog> backlogs() {
+        return backlogs.values();
+    }
+
+    WindowBacklog backlogOf(WindowSeries windows) {
+        return backlogs.computeIfAbsent(Rhythm.of(windows), rhythm -> new WindowBacklog(this, rhythm));
+    }
+
+    /** A window enters by {@link #open}, and leaves when its life ends or it is parked. */
     public NavigableMap<Span, PendingAnswer> pendingAnswers() {
         return readOnlyPendingAnswers;
     }
 
     public PendingAnswer open(Span window) {
+        backlogs().forEach(backlog -> backlog.forget(window));
         return pendingAnswers.computeIfAbsent(window, _ -> new PendingAnswer(this, window));
     }
 
@@ -384,6 +405,9 @@ public final class SharedPlan {
         if (!siteSet().intersects(news.sites())) {
             return;
         }
+        if (!followed.isEmpty()) {
+            backlogs().forEach(backlog -> backlog.onNews(news));
+        }
         long deadline = now.elapsed() + stragglerMillis;
         if (panes.isPresent()) {
             onNewsOfPanes(news, deadline);
@@ -418,7 +442,16 @@ public final class SharedPlan {
         return panes;
     }
 
-    /** Whether that is a pane of a window that is not final. */
+    /** Whether that window, or one that it is a pane of, has yet to be opened or woken. */
+    boolean hasUnopened(Span span) {
+        boolean isPane =
+                panes.filter(cache -> cache.paneMillis() == span.length()).isPresent();
+        return queries.stream()
+                .anyMatch(query -> query.hasUnopened(span)
+                        || (isPane && query.windows().containing(span.start()).anyMatch(query::hasUnopened)));
+    }
+
+    /** Whether that is a pane of an open window. */
     public boolean needsPane(Span pane) {
         return panes.filter(cache -> cache.paneMillis() == pane.length()).isPresent()
                 && pendingAnswers.keySet().stream().anyMatch(window -> window.encloses(pane));
@@ -449,6 +482,9 @@ public final class SharedPlan {
     public void onTimeCorrected(long time) {
         // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
         queries.forEach(LiveQueryState::onTimeCorrected);
+        backlogs()
+                .forEach(backlog ->
+                        backlog.parked().remove(time - backlog.parked().rhythm().length() + 1, Long.MAX_VALUE));
         nextStart = Long.MIN_VALUE;
         for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
             if (pending.window().start() > time) {
@@ -496,6 +532,11 @@ public final class SharedPlan {
         return false;
     }
 
+    /** See {@code AnswerFollower.needsEveryPosition}. */
+    public boolean isFollowedForPositions(Span window) {
+        return followed.stream().anyMatch(query -> query.windows().has(window) && query.hasFollowerOfPositions());
+    }
+
     /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */
     void onFollowersChanged(LiveQueryState query) {
         followed.remove(query);
@@ -515,6 +556,7 @@ public final class SharedPlan {
     public void onCopyEnded(Span window, boolean isCopied) {
         wake();
         if (isCopied) {
+            backlogs().forEach(backlog -> backlog.forget(window));
             queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.onCopied(window));
         }
     }

@@ -2,13 +2,13 @@ package skycube.hub.answers.windows;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,8 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
@@ -59,7 +57,7 @@ public final class SharedPlans implements KnownViews {
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
     private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
-    private final Map<Long, Long> savedProgress = new HashMap<>();
+    private final Map<Long, byte[]> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
     private final SortedMap<Long, QueryDefinition> unfit = new TreeMap<>();
@@ -72,6 +70,7 @@ public final class SharedPlans implements KnownViews {
     private final SiteSelection.Pool selections;
     private final DueQueue<SharedPlan> dueQueue;
     private Fleet fleet;
+    private ParkedRangesMapping storedRanges;
     private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
     private BiConsumer<LiveQueryState, Schema> migration = (_, _) -> {};
@@ -81,6 +80,7 @@ public final class SharedPlans implements KnownViews {
         this.siteNumbers = siteNumbers;
         selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;
+        storedRanges = new ParkedRangesMapping(fleet, siteNumbers);
         this.store = store;
         this.finals = finals;
     }
@@ -190,6 +190,7 @@ public final class SharedPlans implements KnownViews {
         Schema before = fleet.schema();
         boolean hasChangedWindows = !changedSites(next).equals(changedSites(fleet));
         fleet = next;
+        storedRanges = new ParkedRangesMapping(next, siteNumbers);
         if (!next.schema().equals(before)) {
             compileAgain(!next.schema().founding().equals(before.founding()));
         }
@@ -213,7 +214,7 @@ public final class SharedPlans implements KnownViews {
         for (LiveQueryState query : inheritors) {
             query.sharedPlan().unconfirmedInheritors().clear();
             query.sharedPlan().wake();
-            store.write(List.of(progressOf(query.definition(), query.neededFrom(), false)));
+            store.write(List.of(progressOf(query, false)));
         }
         inheritors.clear();
     }
@@ -285,10 +286,14 @@ public final class SharedPlans implements KnownViews {
 
     /** Whether some window that is not final rests on those totals. */
     public boolean needs(WindowId windowId) {
+        return isOpen(windowId) || ofWindow(windowId).anyMatch(sharedPlan -> sharedPlan.hasUnopened(windowId.window()));
+    }
+
+    /** Whether some open window rests on those totals. */
+    public boolean isOpen(WindowId windowId) {
         return ofWindow(windowId)
                 .anyMatch(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window())
-                        || sharedPlan.needsPane(windowId.window())
-                        || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(windowId.window())));
+                        || sharedPlan.needsPane(windowId.window()));
     }
 
     /** For each query with that view, its windows from the oldest that is not final on. */
@@ -335,9 +340,9 @@ public final class SharedPlans implements KnownViews {
         var changes = new ArrayList<Store.Change>();
         for (LiveQueryState query :
                 progressed.stream().flatMap(plan -> plan.queries().stream()).toList()) {
-            long from = query.neededFrom();
-            if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
-                changes.add(progressOf(query.definition(), from, inheritors.contains(query)));
+            Store.Put progress = progressOf(query, inheritors.contains(query));
+            if (!Arrays.equals(savedProgress.put(query.definition().id(), progress.value()), progress.value())) {
+                changes.add(progress);
             }
         }
         progressed.clear();
@@ -371,12 +376,12 @@ public final class SharedPlans implements KnownViews {
         byte[] progress = store.get(key(definition));
         LiveQueryState query = progress == null
                 ? new LiveQueryState(definition, sharedPlan, finals, Long.MIN_VALUE)
-                : resume(definition, sharedPlan, new ByteReader(progress));
+                : resume(definition, sharedPlan, QueryProgress.of(progress));
         sharedPlan.add(query);
         query.onFinalsExpired(expiredBy);
         if (mayHaveOtherFinals && query.firstWindow().end() <= definition.createdAt()) {
             noteInheritor(query);
-            store.write(List.of(progressOf(definition, query.neededFrom(), true)));
+            store.write(List.of(progressOf(query, true)));
         }
         queries.put(definition.id(), query);
     }
@@ -411,22 +416,24 @@ public final class SharedPlans implements KnownViews {
         query.sharedPlan().unconfirmedInheritors().add(query.definition().id());
     }
 
-    private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, ByteReader progress) {
-        long finalBefore = progress.signed();
-        var query = new LiveQueryState(definition, sharedPlan, finals, finalBefore);
-        if (progress.remaining() == 0) {
+    private LiveQueryState resume(QueryDefinition definition, SharedPlan sharedPlan, QueryProgress progress) {
+        var query = new LiveQueryState(definition, sharedPlan, finals, progress.finalBefore());
+        if (!query.backlog().hasQueries()) {
+            storedRanges.restore(progress, query.backlog().parked());
+        }
+        if (!progress.countsNulls()) {
             migration.accept(query, fleet.schema());
-            store.write(List.of(progressOf(definition, finalBefore, false)));
-        } else if (progress.flag() && progress.remaining() > 0) {
+            store.write(List.of(progressOf(query, false)));
+        } else if (progress.isInheritor()) {
             noteInheritor(query);
         }
         return query;
     }
 
-    /** The entries of a release without nulls lack the first flag. Only an inheritor has a second. */
-    private Store.Change progressOf(QueryDefinition definition, long finalBefore, boolean isInheritor) {
-        var out = new ByteWriter().signed(finalBefore).flag(true);
-        return new Store.Put(key(definition), (isInheritor ? out.flag(true) : out).toArray());
+    private Store.Put progressOf(LiveQueryState query, boolean isInheritor) {
+        return new Store.Put(
+                key(query.definition()),
+                storedRanges.progressOf(query, isInheritor).toBytes());
     }
 
     private void index(SharedPlan sharedPlan) {
@@ -445,7 +452,7 @@ public final class SharedPlans implements KnownViews {
         store.write(List.of(new Store.Delete(key(query.definition()))));
         shrunkViews.addAll(sharedPlan.views());
         query.end();
-        sharedPlan.queries().remove(query);
+        sharedPlan.remove(query);
         for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
                 pending.drop(new AnswerReply.NotFound("the query has been deleted"));

@@ -8,16 +8,17 @@ import skycube.hub.answers.policy.Hold;
  *
  * <pre>
  * from                 to                                   when
- * (nothing)            OPEN                                 the window begins, or somebody reads it
+ * (nothing)            OPEN                                 the window begins, is woken, or is read
  * any waiting state    OPEN, STALLED, DEFERRED, FINISHING   an evaluation begins, by the hold on its final answer
  * DEFERRED             OPEN                                 the hub knows enough, and evaluates it again
  * any waiting state    FINAL                                this hub has stored its final answer, or copied the other's
  * any waiting state    GIVEN_UP                             neither the sites nor the other hub can supply it
  * any waiting state    DROPPED                              its last query is deleted, or a wrong time had opened it
+ * any waiting state    PARKED                               all the sites that it waits for are absent, or cannot seal it
  * </pre>
  *
  * The first four states are the <em>waiting</em> ones. Each can follow any other, since a loss of data or a change of the fleet
- * takes back what was complete. Nothing follows the last three. In each waiting state the open answer may be shown or held.
+ * takes back what was complete. Nothing follows the last four. In each waiting state the open answer may be shown or held.
  */
 enum WindowState {
     /** It has yet to be evaluated, or sites that are in reach owe it reports. */
@@ -34,7 +35,9 @@ enum WindowState {
 
     FINAL,
     GIVEN_UP,
-    DROPPED;
+    DROPPED,
+    /** Only its totals on the disk are left. Another {@link PendingAnswer} takes it up when it is woken. */
+    PARKED;
 
     /** The waiting state of a window that has that hold on its final answer, or none. */
     static WindowState under(Optional<Hold> holdOnFinal) {
@@ -51,7 +54,7 @@ enum WindowState {
     boolean isWaiting() {
         return switch (this) {
             case OPEN, STALLED, DEFERRED, FINISHING -> true;
-            case FINAL, GIVEN_UP, DROPPED -> false;
+            case FINAL, GIVEN_UP, DROPPED, PARKED -> false;
         };
     }
 

@@ -35,6 +35,7 @@ public final class SimulatedHub {
     private SimulatedHubStore disk = new SimulatedHubStore();
     private Duration finals = Duration.ofDays(30);
     private int disksLost;
+    private long timesParkedInEarlierLives;
     private @Nullable Hub hub;
     private ClusterLayout file;
     private CatalogSigner signer = SimulatedCatalogSigner.FIRST;
@@ -137,6 +138,7 @@ public final class SimulatedHub {
     public void kill() {
         stops++;
         world.network().kill(machine, random.nextBoolean());
+        timesParkedInEarlierLives = timesParked();
         hub = null;
         boolean wasCurrent = disk.isKnownCurrent();
         disk = copyOfDisk();
@@ -178,6 +180,11 @@ public final class SimulatedHub {
     /** A hub that was removed from the fleet owes nothing to the answers on its disk, just as if it had lost it. */
     public void onRemoved() {
         disksLost++;
+    }
+
+    /** How often it has parked a window, in all its lives. */
+    public long timesParked() {
+        return timesParkedInEarlierLives + (hub == null ? 0 : hub.windowCounts().timesParked());
     }
 
     public int disksLost() {
