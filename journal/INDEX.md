@@ -108,6 +108,7 @@
 - [Cursors that last 30 s, in bounded memory](decisions/cursors.md)
 - [From a decoded frame to the merged totals](decisions/numbered-postings.md)
 - [One description of the fleet](decisions/fleet.md)
+- [Parking the windows that wait for a site](decisions/parking.md)
 - [Parsing the dialect, and evaluating it over bounds](decisions/sql.md)
 - [Quotas by admission](decisions/quotas.md)
 - [Replacing certificates while the cluster runs](decisions/certificates.md)
@@ -157,6 +158,7 @@
 - [300 sites and 10,000 queries, tried again](runs/three-hundred-sites-again.md)
 - [A review of syncs, drafts and dropped errors](runs/review-of-file-handling.md)
 - [A year on the virtual clock](runs/year.md)
+- [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)

@@ -48,10 +48,22 @@ The same script, on three cores for both hubs and all nine site nodes, in one ru
 
 The column "before" is from an earlier run on a quieter machine. During the return the thread was up to 97% busy, and a read took up to 2.3 s.
 
-ROTATION
+`RotatingAbsenceTest` ran for 2 h 40 min of virtual time with 20 sites, of which two were always away for four minutes, in turn. It had a listing, a top list and
+percentiles, in windows of 10 s. Every window but those of the last round was then read as final at both hubs, and was right.
+
+| round of 40 minutes | the hub's steps, in millions | most windows on the heap | heap, MB | totals on the disk, KB |
+| ---: | ---: | ---: | ---: | ---: |
+| 1 | 952 | 86 | 69.1 | 318 |
+| 2 | 980 | 88 | 69.1 | 320 |
+| 3 | 980 | 91 | 69.1 | 319 |
+| 4 | 980 | 86 | 69.1 | 322 |
+
+A day with 100 sites was not run, nor were 60 light sites under 10,000 queries.
 
 **Disk.** A hub keeps each waiting window's totals, site by site. In that script its whole folder was 28 MB with 147,000 windows, so about 200 bytes for a window
-with hardly any groups. DISK A site keeps what it did before: [retained totals](../../docs/cube.md#while-a-site-or-a-hub-is-away), once the absence outlasts its records.
+with hardly any groups. In the simulation, about 100 windows of 20 sites took 320 KB before compression, so about 160 bytes for a site's 20 records in a window.
+At that size, a query with windows of a minute takes 0.23 MB for each site and day of absence. Real traffic has more groups, and was not measured.
+A site keeps what it did before: [retained totals](../../docs/cube.md#while-a-site-or-a-hub-is-away), once the absence outlasts its records.
 
 ## What went wrong on the way
 
@@ -60,6 +72,9 @@ with hardly any groups. DISK A site keeps what it did before: [retained totals](
 - The panes of a sliding window that was not open did not count as needed, so tidying could have thrown them away. That was so after a start already.
 - Neighbouring ranges are joined once there are over 32. If the joined range could wake at once, its newest window would be parked and woken for ever. So such a pair is never joined.
 - The usual seeds hardly park: 9 windows in 60 seeds. With `--absences` it is about 60 in each.
+- Of 280 seeds with `--absences`, seven failed, all with `--operators`. Each fails in the same way without parking. In two the outage did not hold for a renamed hub, which is the
+  simulator's fault, so such scenarios get no absences now. One (7050) is the known "has nothing after final". In 7056, 107017, 107034 and 207020, an answer in a
+  window's first second names a healthy site as missing while another site is away. Its cause was not found.
 
 ## What still grows
 
