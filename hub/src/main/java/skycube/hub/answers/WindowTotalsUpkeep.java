@@ -13,6 +13,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.LinkState;
+import skycube.hub.links.SiteStanding;
 import skycube.wire.QueryDefinition;
 
 /** Keeps the window store's totals within bounds. It marks as full the windows whose answers would be too large, and discards those that no query needs. */
@@ -66,9 +67,9 @@ final class WindowTotalsUpkeep {
         trimPanes(now);
         windowStore.release(sharedPlans::isOpen);
         long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
-        Set<String> absent = links.sites().inService(now).stream()
-                .filter(site -> !site.isReachable(now))
-                .map(site -> site.site().name())
+        Set<String> absent = links.standings(now).active().stream()
+                .filter(site -> !site.isReachable() && site.site().isInServiceAt(time))
+                .map(SiteStanding::name)
                 .collect(Collectors.toSet());
         windowStore.shelve(
                 id -> id.window().end() <= time && !sharedPlans.isOpen(id) && sharedPlans.needs(id),

@@ -15,7 +15,8 @@ final class AbsenceScenarios {
      * operator is at work: the operator's scenarios choose their hubs' faults so as to stay within the known issues.
      */
     static Scenario in(Scenario base) {
-        // An outage cuts a site from the hubs by their names, so it would not hold for a hub that takes another's place.
+        // An outage cuts a site from the hubs by their names, so it would not hold for a hub that takes another's
+        // place.
         if (base.actions().stream().anyMatch(action -> action.kind() == OperatorAction.Kind.REPLACE_HUB)) {
             return base;
         }
