@@ -74,6 +74,7 @@
 - [A bench on a cluster that is days old](decisions/aged-bench.md)
 - [A catalog of bounded size, and messages that stopped nodes](decisions/catalog.md)
 - [Judging a run that no machine can hold](decisions/lab.md)
+- [Running the tests of all modules side by side](decisions/run-tests-side-by-side.md)
 - [Tests for the faults that a rebuilt hub could bring](decisions/tests-for-the-hubs-rebuild.md)
 - [The simulator, and what it found](decisions/simulator.md)
 - [Two checks of the recorded histories](decisions/history-checks.md)
@@ -159,6 +160,7 @@
 - [A review of syncs, drafts and dropped errors](runs/review-of-file-handling.md)
 - [A year on the virtual clock](runs/year.md)
 - [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
+- [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)
