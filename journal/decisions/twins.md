@@ -60,6 +60,7 @@ These ran once each on four shared cores, so their timing says little.
 | --- | --- |
 | 30 sites, 600 queries, three sites cut off for 55 s and three flooded | no violation |
 | 20 sites, all flooded for a minute, and a hub killed | no violation |
+| the same flood for 50 s, with the calls counted | five tails were loaded, and served all 20 sites; no violation |
 | 300 sites, 100 harsh queries, 30 sites cut off for a minute, then a hub killed | all final and none wrong, but up to 40 s stale |
 | 1,000 sites, 20 queries | all final and none wrong, but up to 23 s stale |
 
