@@ -65,6 +65,7 @@ it tells a hub's fault from a site's, and that it needs no records.
 | bug | patch | result |
 | --- | --- | --- |
 | sites times waiting windows | `hub.sites().active().forEach(site -> site.name().length())` in `AnswerScheduler.visit` | `HubWorkTest`: 1,394 steps a second for each window, against 731. The report names the lambda. |
+| the same, once windows were parked | a loop over the sites for each parked window, in `BacklogScheduler.visit` | `HubWorkTest.workStaysLevelWhileASiteIsAway`: 9% more steps, where 5% are allowed. The report names the lambda. |
 | a race | `AtomicWrite.accept` without `synchronized` | `RealThreadsTest`: a `CorruptException` on recovering the disk at 10 s, in the one run made |
 | shown before its sync | all syncs of a turn are made at its end | `RealThreadsTest`: `ANSWERS_ARE_SYNCED_FIRST`; a permanent test. The same scenario on one thread keeps every promise. |
 | a wrong merge | `all.stream().limit(Long.SIZE)` in `MergedTotals.fillFromKept` | `LargeFleetTest`, seed 3: `EXACT_IS_THE_TRUTH` at 3.4 s. Seed 2 misses it. |
