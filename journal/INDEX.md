@@ -73,6 +73,7 @@
 
 - [A bench on a cluster that is days old](decisions/aged-bench.md)
 - [A catalog of bounded size, and messages that stopped nodes](decisions/catalog.md)
+- [How 300 sites fit on one machine](decisions/twins.md)
 - [Judging a run that no machine can hold](decisions/lab.md)
 - [Running the tests of all modules side by side](decisions/run-tests-side-by-side.md)
 - [Tests for the faults that a rebuilt hub could bring](decisions/tests-for-the-hubs-rebuild.md)
@@ -160,6 +161,7 @@
 - [A review of syncs, drafts and dropped errors](runs/review-of-file-handling.md)
 - [A year on the virtual clock](runs/year.md)
 - [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
+- [An independent check of parked windows](runs/check-of-parking.md)
 - [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
@@ -176,6 +178,7 @@
 - [Sixty real sites, flooded, with a hub lost](runs/sixty-sites-again.md)
 - [The baseline](runs/baseline.md)
 - [The checks after the fixes for 0.3.0](runs/check-after-the-fixes.md)
+- [The checks after the known losses were mended](runs/checks-after-the-known-losses.md)
 - [The failing seeds, sorted by cause](runs/causes-of-failing-seeds.md)
 - [The independent checks, and all their runs](runs/independent-checks.md)
 - [The last independent check before 0.2.0](runs/last-check.md)
@@ -184,6 +187,7 @@
 - [What new seeds found after the sites began to vote](runs/new-seeds-after-the-vote.md)
 - [What the fixes for 0.3.0 cost in a steady state](runs/cost-of-the-fixes.md)
 - [What was kept of the work that did not land](runs/recovered-work.md)
+- [Where the time goes at 300 sites, before the hub is rebuilt](runs/where-the-time-goes-at-300-sites.md)
 
 ### the hub
 
@@ -683,6 +687,7 @@
 
 ### clients and tests
 
+- [A trial never became final after a site's leader was killed](bugs/0.4.0/trial-never-final-after-failover.md)
 - [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
 - [The dashboard charted false dips, and failed on old ranges](bugs/0.4.0/dashboard-shows-parts-of-steps.md)
 

@@ -20,6 +20,9 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | The seams of the hub cost [about 4% of its CPU](decisions/hub-seams.md) at ten sites. Building every site's standing in each turn is suspected |
 | lab | A simulated outage does not hold for a hub that the operator has renamed (seeds 7063 and 7076), so `--absences` adds none there |
 | lab | The large Spin case of three sites and two attempts has not run to its end since `votes.pml` was changed, nor has `lab/check`'s `farewells` since its edit |
+| hubs | With three sites, a hub away and one site on 64 kbit/s, exact answers [lacked `final` for up to 37 s](runs/checks-after-the-known-losses.md). Every site must record a final then |
+| lab | `simulate --operators --seeds 8201727`: the judge probably counts a deletion's sites after one of them has lost its log |
+| tests | `bin/test --quick` takes about 9 minutes on eight cores. Its jobs are packed by the times of the full run, and more tests need `@Slow` |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,
