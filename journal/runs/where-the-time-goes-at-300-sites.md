@@ -27,6 +27,12 @@ from 41 to 43. Times are seconds over the whole run. Cores and bytes are of the 
 - At 60 sites under the harsh mix, 36 reads found a window not final in time.
 - At 300 sites under the harsh mix, two runs were stopped after eight minutes, before they printed anything. In the second,
   a hub stood still for 6 s at a time with its memory full. The lab was near its own limits too, and was not measured.
+- One more run of that row, with `--settle 20 --audit-seconds 0`, was given 13 minutes and printed no figures either. It
+  registered its queries in 81 s. When it was stopped, nine minutes after the traffic was due to end, the lab had not yet
+  left the step that plays the traffic and reads each followed window once more. Both hubs were still standing still for
+  5 to 6 s at a time, sites were losing their links to a silent hub, and the machine used 97 GB. So the audit is not what
+  takes the time. The likely cause is those last reads, which have no overall time limit, but that was not confirmed.
+  The row's 5.85 cores are not from this run.
 - The audits found no wrong answer, but checked only 15 to 51 finals a run. The two runs with 45 twins under the usual mix
   and the last without twins were not audited.
 - At 300 sites the machine used up to 97 GB, since the lab's heap may take half of the memory.
