@@ -186,6 +186,7 @@
 - [Three versions under one workload with faults](runs/three-versions.md)
 - [What new seeds found after the sites began to vote](runs/new-seeds-after-the-vote.md)
 - [What the fixes for 0.3.0 cost in a steady state](runs/cost-of-the-fixes.md)
+- [What the fixes of 0.4 cost at the hub](runs/cost-of-the-fixes-of-0.4.md)
 - [What was kept of the work that did not land](runs/recovered-work.md)
 - [Where the time goes at 300 sites, before the hub is rebuilt](runs/where-the-time-goes-at-300-sites.md)
 
