@@ -24,7 +24,10 @@ public enum Feature {
     CATALOG_BY_QUORUM(10),
 
     /** No hub writes off one of three or more voters without a quorum, as release 0.3 could. So a quorum knows of every change of the fleet. */
-    NO_OVERRIDE_OF_A_QUORUM(10);
+    NO_OVERRIDE_OF_A_QUORUM(10),
+
+    /** A definition may have {@link QueryOptions}, and its rule annotations and a tolerance. */
+    QUERY_OPTIONS(10);
 
     private final int format;
 

@@ -40,7 +40,8 @@ public record QueryDefinition(
         Optional<AlertRule> alert,
         Optional<StoredQueryDecomposition> cut,
         Optional<LookupPiece> lookupPiece,
-        boolean mayUsePanes)
+        boolean mayUsePanes,
+        QueryOptions options)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -95,7 +96,8 @@ public record QueryDefinition(
                 alert,
                 cut,
                 lookupPiece,
-                false);
+                false,
+                QueryOptions.NONE);
     }
 
     /** A query in the sites' dialect. */
@@ -194,7 +196,8 @@ public record QueryDefinition(
                         Optional.empty(),
                         Optional.empty(),
                         Optional.empty(),
-                        mayUsePanes))
+                        mayUsePanes,
+                        options))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package skycube.app.alerts;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -24,20 +25,39 @@ public final class AlertRuleJson {
         if (!alert.isPresent()) {
             return Optional.empty();
         }
-        long forMillis = alert.allowing("for", "labels").get("for").as(Times::duration, 0L);
+        long forMillis = alert.allowing("for", "labels", "annotations", "tolerate_missing")
+                .get("for")
+                .as(Times::duration, 0L);
         alert.get("for").require(forMillis <= MAX_FOR_MILLIS, "must be 30d at most");
-        ConfigValueReader given = alert.get("labels");
-        given.require(!given.isPresent() || given.value().isObject(), "expected keys and values");
-        given.require(given.value().size() <= AlertRule.MAX_LABELS, "may be " + AlertRule.MAX_LABELS + " at most");
-        var labels = new TreeMap<String, String>();
-        given.value().fieldNames().forEachRemaining(name -> labels.put(name, valueOf(name, given.get(name))));
-        return Optional.of(new AlertRule(forMillis, labels));
+        double tolerance = alert.get("tolerate_missing").as(AlertRuleJson::tolerance, 0.0);
+        return Optional.of(
+                new AlertRule(forMillis, texts(alert.get("labels")), texts(alert.get("annotations")), tolerance));
+    }
+
+    /** @throws IllegalArgumentException unless the text is a share that may be tolerated */
+    public static double tolerance(String text) {
+        if (!text.matches("\\d*\\.?\\d+([eE]-?\\d+)?") || !AlertRule.isTolerance(Double.parseDouble(text))) {
+            throw new IllegalArgumentException("expected a share of the records, at least 0 and below 1, such as 0.05");
+        }
+        return Double.parseDouble(text);
     }
 
     public static ObjectNode write(AlertRule rule) {
-        return Json.object()
+        ObjectNode json = Json.object()
                 .put("for", rule.forMillis() == 0 ? "0s" : Times.durationText(rule.forMillis()))
                 .putPOJO("labels", rule.labels());
+        if (!rule.annotations().isEmpty()) {
+            json.putPOJO("annotations", rule.annotations());
+        }
+        return rule.tolerateMissing() > 0 ? json.put("tolerate_missing", rule.tolerateMissing()) : json;
+    }
+
+    private static SortedMap<String, String> texts(ConfigValueReader given) {
+        given.require(!given.isPresent() || given.value().isObject(), "expected keys and values");
+        given.require(given.value().size() <= AlertRule.MAX_LABELS, "may be " + AlertRule.MAX_LABELS + " at most");
+        var texts = new TreeMap<String, String>();
+        given.value().fieldNames().forEachRemaining(name -> texts.put(name, valueOf(name, given.get(name))));
+        return texts;
     }
 
     /** @throws Problem unless each row of that query would be an alert with labels of its own */
@@ -61,7 +81,7 @@ public final class AlertRuleJson {
     private static String valueOf(String name, ConfigValueReader label) {
         label.require(
                 LabelSanitizer.isName(name) && !name.startsWith("__") && name.length() <= MAX_NAME_LENGTH,
-                "Alertmanager takes a label's name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
+                "Alertmanager takes a name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
                         + MAX_NAME_LENGTH + " characters");
         String value = label.text();
         label.require(

@@ -20,9 +20,28 @@ final class AlertOptions {
     @Option(names = "--label", paramLabel = "NAME=VALUE", description = "A label for its alerts. May be repeated.")
     private Map<String, String> labels = new TreeMap<>();
 
+    @Option(
+            names = "--annotation",
+            paramLabel = "NAME=VALUE",
+            description = "An annotation for its pages. May be repeated.")
+    private Map<String, String> annotations = new TreeMap<>();
+
+    @Option(
+            names = "--tolerate-missing",
+            paramLabel = "SHARE",
+            description = "Judge it without sites that had at most this share of the records, such as 0.05.")
+    private @Nullable String tolerance;
+
     void addTo(ObjectNode definition) {
-        if (isAlert || wait != null || !labels.isEmpty()) {
-            labels.forEach(definition.putObject("alert").put("for", wait).putObject("labels")::put);
+        if (isAlert || wait != null || tolerance != null || !labels.isEmpty() || !annotations.isEmpty()) {
+            ObjectNode alert = definition.putObject("alert").put("for", wait).putPOJO("labels", labels);
+            // A hub of release 0.3 refuses these keys, even with no value.
+            if (!annotations.isEmpty()) {
+                alert.putPOJO("annotations", annotations);
+            }
+            if (tolerance != null) {
+                alert.put("tolerate_missing", tolerance);
+            }
         }
     }
 }

@@ -55,6 +55,15 @@ public final class QueryCommand implements Subcommand {
         boolean bounded;
 
         @Option(
+                names = "--on-demand",
+                description = "While nobody reads it, let sites report it only at its windows' ends.")
+        boolean onDemand;
+
+        @Option(names = "--keep", paramLabel = "DURATION", description = "Keep its finals this long, such as 400d.")
+        @Nullable
+        String keep;
+
+        @Option(
                 names = "--since",
                 paramLabel = "TIME",
                 converter = TimeArgument.class,
@@ -69,13 +78,19 @@ public final class QueryCommand implements Subcommand {
             @Parameters(paramLabel = "SQL") String sql,
             @Mixin Timing timing,
             @Mixin AlertOptions alert) {
+        if (timing.bounded && timing.onDemand) {
+            throw new CommandFailure("choose one of --bounded and --on-demand");
+        }
         ObjectNode definition = Json.object()
                 .put("sql", sql)
                 .put("window", timing.window)
                 .put("slide", timing.slide)
                 .put("refresh", timing.refresh)
-                .put("live", timing.bounded ? "bounded" : "exact")
+                .put("live", timing.onDemand ? "on_demand" : timing.bounded ? "bounded" : "exact")
                 .put("since", timing.since);
+        if (timing.keep != null) {
+            definition.put("keep", timing.keep);
+        }
         alert.addTo(definition);
         var reply = SqlErrorFormatter.pointingInto(
                 sql, () -> cluster.hubs().send("PUT", FailoverClient.queryPath(name), definition));
@@ -217,7 +232,8 @@ public final class QueryCommand implements Subcommand {
     }
 
     private static String describe(JsonNode query) {
-        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "view")
+        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "keep", "view")
+                        .filter(query::has)
                         .map(key -> "%-8s %s\n"
                                 .formatted(key, Terminal.safe(query.get(key).asText())))
                         .collect(Collectors.joining())

@@ -31,6 +31,7 @@ import skycube.hub.model.StandingQuery;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
+import skycube.wire.QueryOptions;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
 record QueryHandlers(
@@ -42,7 +43,16 @@ record QueryHandlers(
 
     private static final String NOT_FREE = "that name is not free; choose another";
 
-    static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "alert"};
+    private static final String UPGRADE_UNCONFIRMED =
+            "release 0.3 cannot read on_demand, keep, annotations or tolerate_missing, and a node may still be rolled back to it."
+                    + " Nothing was changed. Upgrade every node, and then run `skycube confirm-release`";
+
+    /** A final must outlast the longest window, and the time that a hub may take to copy it. */
+    private static final long MIN_KEEP_MILLIS = Times.duration("1d");
+
+    private static final long MAX_KEEP_MILLIS = Times.duration("36500d");
+
+    static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "keep", "alert"};
     static final String UNCONFIRMED =
             "a quorum of the sites has not confirmed it (of two sites: both, or one and the other hub). `skycube status` shows"
                     + " who is out of reach. The change may still take effect, and asking again is safe";
@@ -65,6 +75,7 @@ record QueryHandlers(
                         .with("existing", json(holder));
             case RegistrationResult.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
+            case RegistrationResult.UpgradeUnconfirmed() -> throw new Problem(409, UPGRADE_UNCONFIRMED);
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
@@ -190,19 +201,32 @@ record QueryHandlers(
         // (journal/decisions/scaling.md). It
         // is off by default because small groups then have only bounds until the window ends. Turn it on for a large
         // listing whose small groups nobody reads live.
-        body.get("live").require(live.equals("exact") || live.equals("bounded"), "expected \"exact\" or \"bounded\"");
+        body.get("live")
+                .require(
+                        List.of("exact", "bounded", "on_demand").contains(live),
+                        "expected \"exact\", \"bounded\" or \"on_demand\"");
+        body.get("live")
+                .require(
+                        !live.equals("on_demand") || !body.get("alert").isPresent(),
+                        "a rule is always watched, so it cannot be on demand");
+        var keep = body.get("keep").as(text -> OptionalLong.of(Times.duration(text)), OptionalLong.empty());
+        body.get("keep")
+                .require(
+                        keep.stream().allMatch(millis -> millis >= MIN_KEEP_MILLIS && millis <= MAX_KEEP_MILLIS),
+                        "expected 1d to 36500d");
         var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
         body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
         return new QueryRequest(
-                name,
-                body.get("sql").text(),
-                window,
-                slide,
-                refresh,
-                live.equals("bounded"),
-                since,
-                owner,
-                AlertRuleJson.read(body.get("alert")));
+                        name,
+                        body.get("sql").text(),
+                        window,
+                        slide,
+                        refresh,
+                        live.equals("bounded"),
+                        since,
+                        owner,
+                        AlertRuleJson.read(body.get("alert")))
+                .withOptions(new QueryOptions(live.equals("on_demand"), keep));
     }
 
     /** Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing. */
@@ -237,7 +261,7 @@ record QueryHandlers(
                 .put("window", Times.durationText(definition.windows().length()))
                 .put("slide", Times.durationText(definition.windows().slide()))
                 .put("refresh", Times.durationText(definition.refreshMillis()))
-                .put("live", definition.bounded() ? "bounded" : "exact")
+                .put("live", definition.options().onDemand() ? "on_demand" : definition.bounded() ? "bounded" : "exact")
                 .put("from", definition.windows().first())
                 .put("owner", definition.owner())
                 .put("created_at", definition.createdAt())
@@ -250,6 +274,7 @@ record QueryHandlers(
                 .putPOJO(
                         "lacking_windows",
                         suspension.map(QuerySuspension::lackingWindows).orElse(List.of()));
+        definition.options().keepMillis().ifPresent(millis -> reply.put("keep", Times.durationText(millis)));
         definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
         return reply;
     }

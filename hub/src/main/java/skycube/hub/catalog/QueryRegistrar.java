@@ -17,7 +17,9 @@ import skycube.hub.model.RegistrationResult.Registered;
 import skycube.hub.model.RegistrationResult.Unconfirmed;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.sql.Plan;
+import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
+import skycube.wire.QueryDefinitionFormat;
 import skycube.wire.StoredQueryDecomposition;
 
 /** Adds standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
@@ -92,6 +94,10 @@ public final class QueryRegistrar {
             return CompletableFuture.completedFuture(
                     new NameTaken(writer.describer().describe(request.name(), holder)));
         }
+        if (QueryDefinitionFormat.needsQueryOptions(wanted)
+                && !Feature.QUERY_OPTIONS.isOnIn(links.sites().fleet())) {
+            return CompletableFuture.completedFuture(new RegistrationResult.UpgradeUnconfirmed());
+        }
         if (isNew) {
             requireRoom.run();
         }
@@ -136,7 +142,8 @@ public final class QueryRegistrar {
                 request.alert(),
                 request.cut(),
                 Optional.empty(),
-                request.windowMillis() / slide >= SlidingPanePolicy.FEWEST);
+                request.windowMillis() / slide >= SlidingPanePolicy.FEWEST,
+                request.options());
     }
 
     private static boolean isSame(QueryDefinition held, QueryDefinition wanted, boolean sinceCounts) {
@@ -146,6 +153,7 @@ public final class QueryRegistrar {
                 && (!sinceCounts || held.windows().first() <= wanted.windows().first())
                 && held.refreshMillis() == wanted.refreshMillis()
                 && held.bounded() == wanted.bounded()
+                && held.options().equals(wanted.options())
                 && held.alert().equals(wanted.alert());
     }
 }

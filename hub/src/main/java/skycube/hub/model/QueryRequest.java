@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.wire.AlertRule;
+import skycube.wire.QueryOptions;
 import skycube.wire.StoredQueryDecomposition;
 
 /** A query as an operator puts it. The caller has checked its durations. */
@@ -17,7 +18,8 @@ public record QueryRequest(
         OptionalLong since,
         String owner,
         Optional<AlertRule> alert,
-        Optional<StoredQueryDecomposition> cut) {
+        Optional<StoredQueryDecomposition> cut,
+        QueryOptions options) {
     /** For a query in the sites' dialect. */
     public QueryRequest(
             String name,
@@ -29,18 +31,35 @@ public record QueryRequest(
             OptionalLong since,
             String owner,
             Optional<AlertRule> alert) {
-        this(name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, Optional.empty());
+        this(
+                name,
+                sql,
+                windowMillis,
+                slideMillis,
+                refreshMillis,
+                bounded,
+                since,
+                owner,
+                alert,
+                Optional.empty(),
+                QueryOptions.NONE);
     }
 
     public QueryRequest withCut(Optional<StoredQueryDecomposition> stored) {
         return new QueryRequest(
-                name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, stored);
+                name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, stored, options);
+    }
+
+    public QueryRequest withOptions(QueryOptions chosen) {
+        return new QueryRequest(
+                name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, cut, chosen);
     }
 
     /** The texts in the sites' dialect that it consists of. */
     public List<String> parts() {
         return cut.map(StoredQueryDecomposition::parts).orElse(List.of(sql));
     }
+
     /** For a query that raises no alerts. */
     public QueryRequest(
             String name,
