@@ -32,6 +32,7 @@ public final class FreshnessAudit {
     private final long startMillis;
     private final Findings findings;
     private final AnswerTimes times = new AnswerTimes();
+    private final StalestAnswersByKill kills;
     private final Map<Integer, QueryKind> kinds = new HashMap<>();
     private final Map<Track, Progress> tracks = new HashMap<>();
     private final Map<Span, List<List<Receipt>>> receiptsByWindow = new HashMap<>();
@@ -96,6 +97,7 @@ public final class FreshnessAudit {
         this.faults = faults;
         this.startMillis = startMillis;
         this.findings = findings;
+        kills = new StalestAnswersByKill(faults);
         RecordingEntry.read(recording, event -> {
             switch (event) {
                 case RecordingEntry.Begun first -> begun = first;
@@ -117,6 +119,7 @@ public final class FreshnessAudit {
 
     public void print(PrintStream out) {
         times.print(out);
+        kills.print(out);
         if (!faults.isEmpty()) {
             out.printf(
                     "%-44s %,14d%n",
@@ -243,6 +246,14 @@ public final class FreshnessAudit {
     }
 
     private void requireFresh(String kind, Track track, int site, long millis, long ageMillis) {
+        kills.record(
+                millis - ageMillis - startMillis,
+                ageMillis,
+                () -> "%s, window from %d s, at %.1f s"
+                        .formatted(
+                                begun.query(track.query()).name(),
+                                (track.start() - startMillis) / 1000,
+                                (millis - startMillis) / 1e3));
         if (ageMillis > PROMISE_MILLIS) {
             findings.violation(
                     kind,

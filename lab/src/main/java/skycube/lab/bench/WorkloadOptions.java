@@ -48,7 +48,8 @@ public final class WorkloadOptions {
     /** Named as they are typed. */
     private enum Mix {
         usual,
-        harsh
+        harsh,
+        customers
     }
 
     @Mixin
@@ -69,7 +70,9 @@ public final class WorkloadOptions {
             description = "The three headline queries, or more (default: ${DEFAULT-VALUE}).")
     private int queries = 3;
 
-    @Option(names = "--mix", description = "Of the queries after those: usual or harsh (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--mix",
+            description = "Of the queries after those: usual, harsh or customers (default: ${DEFAULT-VALUE}).")
     private Mix mix = Mix.usual;
 
     @Option(names = "--refresh", paramLabel = "SECONDS", description = "Give every query this refresh.")
@@ -201,6 +204,7 @@ public final class WorkloadOptions {
         List<SiteLocation> places = clients.places();
         List<Query> mix = switch (this.mix) {
             case usual -> QueryMixGenerator.mix(queries, traffic.profile(), places);
+            case customers -> QueryMixGenerator.mostlyCustomers(queries, traffic.profile(), places);
             case harsh -> HarshQueryMix.mix(queries, traffic.profile(), places, traffic.rate() * places.size());
         };
         return IntStream.range(0, mix.size())

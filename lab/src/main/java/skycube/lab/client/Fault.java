@@ -20,7 +20,8 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
     /** The least share of a link under which freshness is still promised. */
     private static final double PROMISED_SHARE = 0.1;
 
-    private static final Pattern FORM = Pattern.compile("([\\w,-]+):([a-z]+)(?:=([\\d.]+))?@(\\d+)\\+(\\d+)");
+    private static final Pattern FORM =
+            Pattern.compile("([\\w,-]+):([a-z]+)(?:=([\\d.]+))?@(\\d+(?:\\.\\d+)?)\\+(\\d+)");
 
     public enum Kind {
         /** The link keeps the amount as its share of its capacity. */
@@ -65,7 +66,7 @@ public record Fault(List<String> targets, Kind kind, double amount, long atMilli
                 List.of(parts.group(1).split(",")),
                 kind,
                 parts.group(3) == null ? kind.usualAmount : Double.parseDouble(parts.group(3)),
-                1000 * Long.parseLong(parts.group(4)),
+                Math.round(1000 * Double.parseDouble(parts.group(4))),
                 1000 * Long.parseLong(parts.group(5)));
     }
 

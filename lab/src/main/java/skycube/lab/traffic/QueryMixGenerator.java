@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.SiteLocation;
 
 /**
@@ -43,6 +44,13 @@ public final class QueryMixGenerator {
         var operators = new QueryMixGenerator(profile, places);
         return IntStream.range(0, count)
                 .mapToObj(index -> index < HEADLINE.size() ? HEADLINE.get(index) : operators.next(index))
+                .toList();
+    }
+
+    /** Up to 400 queries of the usual mix, and then one for each customer, so that hardly any two share a view. */
+    public static List<Query> mostlyCustomers(int count, Profile profile, List<SiteLocation> places) {
+        List<Query> usual = mix(Math.min(count, 400), profile, places);
+        return Stream.concat(usual.stream(), oneForEachCustomer(count - usual.size(), profile).stream())
                 .toList();
     }
 
