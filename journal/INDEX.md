@@ -710,6 +710,7 @@
 ### the hub
 
 - [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
+- [Hubs that had heard no site acknowledged changes without a quorum](bugs/0.4.0/hubs-alone-acknowledge.md)
 
 ### the shipper and formats
 

@@ -22,7 +22,7 @@ Two plain `sleep` processes showed the same: when that shell exits, a stopped ch
 
 **The four seeds.**
 
-- 8200845 and 8201283: both hubs had lost their disks, and then acknowledged a query that no site had. That is [a known issue](../../docs/known-issues.md#hubs-that-have-heard-no-site-acknowledge-changes-without-a-quorum).
+- 8200845 and 8201283: both hubs had lost their disks, and then acknowledged a query that no site had. That was [mended later](../bugs/0.4.0/hubs-alone-acknowledge.md).
 - 8201727: a deletion was acknowledged with two of four sites. A third site had lost its whole log 0.45 s before, so the judge probably counts too late. That was not traced.
 - 8201894: a request with `after` a final got no answer, a known issue.
 

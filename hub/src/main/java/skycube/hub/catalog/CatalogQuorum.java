@@ -123,6 +123,9 @@ final class CatalogQuorum {
      * quorum short of all sites.
      */
     private boolean isEnough(long sites, boolean hasOtherHub) {
+        if (fleet.isDraft()) {
+            return false; // Hubs that have heard no site cannot tell a new cluster from one whose sites hold a catalog.
+        }
         int voters = voters().size();
         if (voters == 0) {
             return hasOtherHub || links.peer().name().isEmpty();
@@ -174,7 +177,7 @@ final class CatalogQuorum {
             awaited.entrySet()
                     .removeIf(site -> counts(site.getKey(), site.getValue(), now) && counted.add(site.getKey()));
             boolean hasOtherHub = otherHub.isDone(now);
-            isDone = voters().isEmpty() && kind != Kind.READ
+            isDone = fleet.voters().isEmpty() && kind != Kind.READ
                     ? entries.stream().allMatch(links.catalogs()::isStoredElsewhere)
                     : isEnough(counted.size(), hasOtherHub);
             return isDone;

@@ -226,11 +226,6 @@ public final class CatalogWriter {
         return hearsEveryHub() && quorum.isInReach(now) && !catalogStore.isWithholding();
     }
 
-    /** Hubs that have heard no site cannot tell a new cluster from one whose sites hold a catalog. */
-    boolean mayLackSitesEntries() {
-        return links.sites().fleet().isDraft();
-    }
-
     private boolean hearsEveryHub() {
         return links.peer().name().isEmpty() || links.hasPeersCatalog();
     }

@@ -37,7 +37,7 @@ public final class LookupUploader {
             return completedFuture(new LookupChangeResult.Unconfirmed());
         }
         byte[] known = writer.lookups().latest(name).map(LookupUpload::content).orElse(new byte[0]);
-        if ((!Arrays.equals(content, known) || writer.mayLackSitesEntries())
+        if (!Arrays.equals(content, known)
                 && writer.tryAddUpload(name, content, owner).orElse(null) instanceof String refusal) {
             return completedFuture(new LookupChangeResult.NoRoom(refusal));
         }

@@ -45,9 +45,7 @@ public final class QueryDeleter {
                 id.isPresent() ? withId(name, id.getAsLong()) : names.live().get(name);
         if (target == null) {
             // An earlier try may have deleted it here alone, and "unknown" would then end the client's tries too soon.
-            return writer.mayLackSitesEntries()
-                    ? completedFuture(DeletionResult.UNCONFIRMED)
-                    : confirm(names.deletedAs(name), DeletionResult.UNKNOWN, deadline);
+            return confirm(names.deletedAs(name), DeletionResult.UNKNOWN, deadline);
         }
         if (target.deleted()) {
             return confirm(List.of(target), DeletionResult.DELETED, deadline);

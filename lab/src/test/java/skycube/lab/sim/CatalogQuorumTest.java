@@ -36,7 +36,6 @@ import skycube.hub.model.StoreTable;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
-import skycube.testing.KnownBug;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -246,21 +245,18 @@ class CatalogQuorumTest {
     }
 
     @Test
-    void hubsThatHaveHeardNoSiteTakeAQueryButCallNoneUnknown() {
+    void hubsThatHaveHeardNoSiteNeitherTakeAQueryNorCallOneUnknown() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "old", COUNT);
         IntStream.range(0, 3).forEach(hubs::stopSite);
         List.of(EAST, WEST).forEach(hub -> hubs.restartOn(hub, new SimulatedHubStore()));
         hubs.run(20);
 
-        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Registered.class);
+        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Unconfirmed.class);
         assertThat(delete(hubs, EAST, "old")).isEqualTo(DeletionResult.UNCONFIRMED);
     }
 
     @Test
-    @KnownBug(
-            value = "hubs that have heard no site take the cluster for a new one",
-            failsWith = "the acknowledged query")
     void aQueryThatSuchHubsAcknowledgeOutlastsAnotherLossOfTheirDisks() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         IntStream.range(0, 3).forEach(hubs::stopSite);
