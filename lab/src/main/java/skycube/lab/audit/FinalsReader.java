@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import skycube.cube.Span;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.RegisteredQuery;
@@ -21,6 +23,8 @@ public final class FinalsReader {
     private static final long MAX_ROWS = 10_000_000;
 
     private static final int LAST_READS_AT_ONCE = 64;
+    /** For all last reads together. A hub that has stalled takes up to a minute for each of thousands. */
+    private static final Duration LAST_READS_TIME = Duration.ofSeconds(30);
 
     private final List<NodeHttpClient> hubs;
     private final long deadlineMillis;
@@ -28,6 +32,19 @@ public final class FinalsReader {
 
     public interface Reader {
         void accept(ClaimedFinal claim) throws IOException, SQLException;
+    }
+
+    private record Read(NodeHttpClient hub, RegisteredQuery query, Span window) {
+        Optional<String> failureIn(Future<Optional<String>> reply) {
+            return reply.state() == Future.State.SUCCESS
+                    ? reply.resultNow()
+                    : Optional.of("%s@%d could not be read at %s: %s"
+                            .formatted(
+                                    query.name(),
+                                    window.start(),
+                                    hub.name(),
+                                    reply.isCancelled() ? "no reply in time" : reply.exceptionNow()));
+        }
     }
 
     public FinalsReader(List<NodeHttpClient> hubs, Duration patience, Findings findings) {
@@ -40,25 +57,37 @@ public final class FinalsReader {
      * Waits until every window inside the span is final at every hub, and returns those for which its patience ended.
      */
     public List<String> await(List<RegisteredQuery> queries, Span span) throws InterruptedException {
-        var failures = new ConcurrentLinkedQueue<String>();
-        // Once the patience has ended, each window gets one last read. An overloaded hub takes seconds for each.
-        var lastReads = new Semaphore(LAST_READS_AT_ONCE);
-        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (RegisteredQuery query : queries) {
-                for (Span window : query.windowsWithin(span)) {
-                    for (NodeHttpClient hub : hubs) {
-                        if (System.currentTimeMillis() < deadlineMillis) {
-                            awaitFinal(hub, query, window).ifPresent(failures::add);
-                        } else {
-                            lastReads.acquire();
-                            threads.execute(() ->
-                                    readOnceMore(hub, query, window, lastReads).ifPresent(failures::add));
-                        }
+        return await(queries, span, LAST_READS_TIME);
+    }
+
+    /** Once the patience has ended, each window gets one last read. A read that has no reply within that time has failed. */
+    List<String> await(List<RegisteredQuery> queries, Span span, Duration lastReadsTime) throws InterruptedException {
+        var failures = new ArrayList<String>();
+        var lastReads = new ArrayList<Read>();
+        for (RegisteredQuery query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                for (NodeHttpClient hub : hubs) {
+                    if (System.currentTimeMillis() < deadlineMillis) {
+                        awaitFinal(hub, query, window).ifPresent(failures::add);
+                    } else {
+                        lastReads.add(new Read(hub, query, window));
                     }
                 }
             }
         }
-        return List.copyOf(failures);
+        try (var threads = Executors.newFixedThreadPool(
+                LAST_READS_AT_ONCE, Thread.ofVirtual().factory())) {
+            Iterator<Future<Optional<String>>> replies = threads.invokeAll(
+                            lastReads.stream()
+                                    .<Callable<Optional<String>>>map(
+                                            read -> () -> awaitFinal(read.hub, read.query, read.window))
+                                    .toList(),
+                            lastReadsTime.toMillis(),
+                            TimeUnit.MILLISECONDS)
+                    .iterator();
+            lastReads.forEach(read -> read.failureIn(replies.next()).ifPresent(failures::add));
+        }
+        return failures;
     }
 
     /** The same, where each of those is a violation. */
@@ -118,16 +147,6 @@ public final class FinalsReader {
             }
         }
         return opened;
-    }
-
-    private Optional<String> readOnceMore(NodeHttpClient hub, RegisteredQuery query, Span window, Semaphore slots) {
-        try {
-            return awaitFinal(hub, query, window);
-        } catch (InterruptedException | RuntimeException failure) {
-            return Optional.of(query.name() + "@" + window.start() + " could not be read: " + failure);
-        } finally {
-            slots.release();
-        }
     }
 
     private Optional<String> awaitFinal(NodeHttpClient hub, RegisteredQuery query, Span window)
