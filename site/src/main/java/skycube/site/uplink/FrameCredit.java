@@ -18,6 +18,7 @@ public final class FrameCredit {
     private static final long LATE_MILLIS = 3_500;
 
     private static final long MEMORY_MILLIS = 30_000;
+    private static final long CATCH_UP_MILLIS = 60_000;
 
     /** The sizes of the frames that no hub has acknowledged, the oldest first. */
     private final Deque<Integer> unacknowledged = new ArrayDeque<>();
@@ -29,7 +30,7 @@ public final class FrameCredit {
 
     private double provenBytes;
     private long provenAt;
-    private boolean areHubsLate;
+
     private long lastWaitMillis;
     private long waitMillis;
 
@@ -44,7 +45,7 @@ public final class FrameCredit {
             unacknowledgedBytes -= bytes;
             waitMillis = Math.min(lastWaitMillis, ack.waitedMillis());
             lastWaitMillis = ack.waitedMillis();
-            areHubsLate = ack.waitedMillis() > LATE_MILLIS;
+            boolean areHubsLate = lastWaitMillis > LATE_MILLIS;
             provenBytes = areHubsLate ? 0 : lastBytes + provenBytes / (1 + 1.0 * now.since(provenAt) / MEMORY_MILLIS);
             provenAt = now.elapsed();
             lastBytes = areHubsLate ? 0 : bytes;
@@ -56,9 +57,12 @@ public final class FrameCredit {
         return FIRST_BYTES + (long) (2 * provenBytes) - unacknowledgedBytes;
     }
 
-    /** Whether the last frame waited so long that the costliest windows must give way. */
-    boolean areHubsLate() {
-        return areHubsLate;
+    /**
+     * A window with a larger backlog must give way. While the hubs are late, that is what they would take in a minute, at one first credit for
+     * each wait. A listing's first names are less, so a hub that is late only for a moment does not treat them as a flood.
+     */
+    long mostBacklogBytes() {
+        return lastWaitMillis > LATE_MILLIS ? FIRST_BYTES * CATCH_UP_MILLIS / lastWaitMillis : Long.MAX_VALUE;
     }
 
     /** How long both of the last two frames have waited at the quicker hub. */

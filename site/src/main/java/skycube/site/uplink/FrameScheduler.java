@@ -210,14 +210,14 @@ final class FrameScheduler implements FrameSource {
         }
     }
 
-    /** If the hubs are late, the windows that already have a backlog leave their small groups to their tails. */
+    /** If the hubs are late, the windows that have a large backlog leave their small groups to their tails. */
     @Override
     public void heed(FrameCredit credit) {
         creditBytes = credit.bytesLeft();
         hubWaitMillis = credit.waitMillis();
-        if (credit.areHubsLate()) {
+        if (credit.mostBacklogBytes() < Long.MAX_VALUE) {
             errands().stream()
-                    .filter(errand -> errand.bytes() > MAKING_WAY_BYTES)
+                    .filter(errand -> errand.bytes() > Math.max(MAKING_WAY_BYTES, credit.mostBacklogBytes()))
                     .forEach(errand -> errand.outbox().onFull());
         }
     }
