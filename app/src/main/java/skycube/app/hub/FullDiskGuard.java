@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * nodes this is a pause like any other. Safe for any thread.
  */
 final class FullDiskGuard {
-    /** This is room for all of the store's write buffers. A small disk keeps an eighth of its size instead. */
+    /** This is room for all of the store's write buffers, which are at their smallest by then. A small disk keeps an eighth of its size instead. */
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);

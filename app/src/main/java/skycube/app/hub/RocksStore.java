@@ -40,12 +40,14 @@ import skycube.cube.SpillChecks;
 import skycube.hub.model.Store;
 
 /**
- * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
+ * A hub's store on RocksDB, in about 100 MB of memory, or more if {@link WriteBufferSizing} allows. Damage shows as a {@link CorruptException}, and so does a gap,
  * which the {@link WriteGapCheck} reveals. The hub's keys are stored behind the byte 1, to keep them apart from the chain's.
  */
 public final class RocksStore implements Store, AutoCloseable {
     private static final byte HUB_TABLE = 1;
-    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+    /** Deleting more than this key by key would read too much. */
+    private static final long MOST_DELETED_BY_KEY_BYTES = 16 << 20;
+
     private static final long CACHE_BYTES = 32 << 20;
     /** Up to this size all checksums are read at the start, which takes seconds. Beyond it, as each block is used. */
     private static final long MAX_VERIFIED_BYTES = 2L << 30;
@@ -67,6 +69,8 @@ public final class RocksStore implements Store, AutoCloseable {
     private final SharedMemoryWriteMarker writeMarker;
     private final boolean isKnownCurrent;
     private final boolean isKnownOld;
+    private final WriteBufferSizing buffers =
+            new WriteBufferSizing(Runtime.getRuntime().maxMemory());
     private final WriteOptions unsynced = new WriteOptions();
     private final AtomicInteger slowSyncs = new AtomicInteger();
     private volatile Consumer<CorruptException> onDamage = _ -> {};
@@ -149,6 +153,7 @@ public final class RocksStore implements Store, AutoCloseable {
         var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
         boolean deletes = changes.stream().anyMatch(Delete.class::isInstance);
         try (var batch = new WriteBatch()) {
+            buffers.reviewIfDue(database, diskGuard, SystemClock.elapsed());
             for (Change change : changes) {
                 switch (change) {
                     case Put(byte[] key, byte[] value) -> {
@@ -221,7 +226,7 @@ public final class RocksStore implements Store, AutoCloseable {
      */
     private void delete(byte[] prefix, TreeSet<byte[]> writtenInBatch, WriteBatch batch) throws RocksDBException {
         byte[] end = successor(prefix);
-        if (bytesOnDisk(prefix, end) > WRITE_BUFFER_BYTES) {
+        if (bytesOnDisk(prefix, end) > MOST_DELETED_BY_KEY_BYTES) {
             batch.deleteRange(prefix, end);
             return;
         }
@@ -288,7 +293,7 @@ public final class RocksStore implements Store, AutoCloseable {
                 // It stops at the first bad record, which leaves an old store, and a hub catches up from any old store.
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
                 .setTableFormatConfig(tables)
-                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setWriteBufferSize(WriteBufferSizing.LEAST_BYTES)
                 .setMaxWriteBufferNumber(4)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxOpenFiles(512)
