@@ -47,6 +47,14 @@ public final class LongNumbering {
         return valueWidth == 0 ? row : values.packed(row, valueWidth);
     }
 
+    /** Notes the value of each of those rows. A row that is {@link NumberedKeySet#ABSENT} has that for its value. */
+    public void getAll(int[] rows, long[] target) {
+        for (int i = 0; i < rows.length; i++) {
+            // There is no branch on the row, since nothing predicts which are absent.
+            target[i] = size == 0 ? NumberedKeySet.ABSENT : get(Math.max(0, rows[i])) | rows[i] >> 31;
+        }
+    }
+
     /** The value's row, or {@link NumberedKeySet#ABSENT}. */
     public int find(long value) {
         if (slotWidth > 0) {

@@ -18,6 +18,10 @@ public final class Slab {
     private static final long OBJECT_BYTES = 48;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    /** Which of a word's two ints has its lower bits. */
+    private static final int FIRST_HALF = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN ? 0 : 1;
+
     private static final SpilledBytes NOT_SPILLED = new SpilledBytes(MemorySegment.NULL);
 
     static final Slab EMPTY = new Slab(0);
@@ -81,6 +85,34 @@ public final class Slab {
     /** Sets one of the {@link #packed} numbers. */
     void setPacked(long index, int bits, long value) {
         setWord(index * bits >>> 6, word(index * bits >>> 6) ^ (packed(index, bits) ^ value) << (index * bits));
+    }
+
+    /**
+     * Adds each value to the {@link #packed} number at {@code rows[i] * width + column}, in a loop that is short enough for its cache misses
+     * to overlap. It stops before a sum that needs more than 32 bits, or than 62 if the numbers have 64.
+     *
+     * @return how many it has added, which is none if the slab has spilled
+     */
+    int addEach(int[] rows, int width, int column, long[] values, int bits) {
+        byte[] array = heap;
+        int done = 0;
+        for (; array != null && bits == Integer.SIZE && done < rows.length; done++) {
+            int at = (rows[done] * width + column ^ FIRST_HALF) << 2;
+            long sum = Integer.toUnsignedLong((int) INTS.get(array, at)) + values[done];
+            if ((sum | values[done]) >>> Integer.SIZE != 0) {
+                break;
+            }
+            INTS.set(array, at, (int) sum);
+        }
+        for (; array != null && bits == Long.SIZE && done < rows.length; done++) {
+            int at = (rows[done] * width + column) << 3;
+            long sum = (long) LONGS.get(array, at) + values[done];
+            if ((sum | values[done]) >>> (Long.SIZE - 2) != 0) {
+                break;
+            }
+            LONGS.set(array, at, sum);
+        }
+        return done;
     }
 
     void write(long at, byte[] source, int from, int length) {

@@ -166,6 +166,17 @@ public sealed class Totals permits KeyedTotals {
         }
     }
 
+    /** Merges each value into the row at the same index. The values may be more than the rows. */
+    public final void mergeColumn(int measure, int[] rows, long[] values) {
+        Fold fold = folds[measure];
+        int done = fold.isAdditive()
+                ? words.addEach(rows, folds.length, measure, values, isNarrow ? Integer.SIZE : Long.SIZE)
+                : 0;
+        for (; done < rows.length; done++) {
+            merge(fold, rows[done], measure, values[done]);
+        }
+    }
+
     public final BitSet allRows() {
         var all = new BitSet(rows);
         all.set(0, rows);

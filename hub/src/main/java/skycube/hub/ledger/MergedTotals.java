@@ -61,10 +61,10 @@ public final class MergedTotals {
     }
 
     /**
-     * @param rows by cell, its row in the site's groups
+     * @param places by cell, its row in the window's keys
      * @param keys how many the window has
      */
-    void onPosted(SiteTotalsByRow groups, NumberedCells cells, int[] rows, int keys) {
+    void onPosted(SiteTotalsByRow groups, NumberedCells cells, long[] places, int keys) {
         // What a new chain delivers does not add to what it has inherited.
         if (groups.hasInherited()) {
             kept = null;
@@ -76,8 +76,8 @@ public final class MergedTotals {
             Fold fold = groups.fold(measure);
             long[] column = kept[measure];
             long[] added = cells.columns()[measure];
-            for (int cell = 0; cell < rows.length; cell++) {
-                int group = (int) groups.number(rows[cell]);
+            for (int cell = 0; cell < places.length; cell++) {
+                int group = (int) places[cell];
                 column[group] = fold.merge(column[group], added[cell]);
             }
         }

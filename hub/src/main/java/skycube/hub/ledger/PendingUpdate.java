@@ -15,8 +15,8 @@ import skycube.wire.Report.Withheld;
 import skycube.wire.StatelessValueCodec;
 
 /**
- * An update on its way into a site's totals. Its cells come with the numbers that their chain has given their keys. A key is read and
- * hashed only the first time that the site sends it for this window, since the {@link SiteTotalsByRow} then remembers its row. The entry on disk is
+ * An update on its way into a site's totals. Its cells come with the numbers that their chain has given their keys. A key is looked
+ * for only the first time that the site sends it for this window, since the {@link SiteTotalsByRow} then remembers its row. The entry on disk is
  *
  * <pre>
  * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
@@ -36,7 +36,7 @@ final class PendingUpdate {
     private final List<PendingUpdateTable> tables = new ArrayList<>(2);
 
     /** It only reads the window's keys, so many sites' updates can be prepared at once. */
-    PendingUpdate(WindowUpdate update, ViewShape shape, SiteTotals siteTotals, NumberedKeySet keys) {
+    PendingUpdate(WindowUpdate update, ViewShape shape, SiteTotals siteTotals, WindowGroupFinder groups) {
         this.update = update;
         this.shape = shape;
         this.siteTotals = siteTotals;
@@ -45,7 +45,6 @@ final class PendingUpdate {
                 int distribution = tables.size() % (1 + shape.distributions()) - 1;
                 tables.add(new PendingUpdateTable(
                         cells,
-                        shape,
                         distribution < 0 ? siteTotals.groups() : siteTotals.histogram(distribution),
                         distribution >= 0));
             }
@@ -57,7 +56,7 @@ final class PendingUpdate {
         siteTotals.begin(update.chain(), update.frame(), voidsCaps, update.status());
         onlyAdds = update.status() == null;
         for (PendingUpdateTable table : tables) {
-            onlyAdds &= table.findRows(keys);
+            onlyAdds &= table.findRows(groups);
         }
     }
 
@@ -89,18 +88,19 @@ final class PendingUpdate {
     }
 
     /** Only one of a window's updates may do this at a time. */
-    void addToWindow(NumberedKeySet keys, MergedTotals merged) {
+    void addToWindow(WindowGroupFinder groups, MergedTotals merged) {
         for (PendingUpdateTable table : tables) {
-            table.addNewGroups(keys);
+            table.addNewGroups(groups);
             if (!table.isHistogram) {
-                merged.onPosted(siteTotals.groups(), table.cells, table.rows, keys.size());
+                merged.onPosted(siteTotals.groups(), table.cells, table.places, groups.size());
             }
         }
     }
 
     /** Comes after {@link #addToWindow}. */
-    void addToSite() {
+    void addToSite(int groupsInWindow) {
         for (PendingUpdateTable table : tables) {
+            table.addNewRows(groupsInWindow);
             if (table.isHistogram) {
                 table.tally.addAll(table.cells, table.rows);
             } else {
@@ -118,7 +118,7 @@ final class PendingUpdate {
 
     WindowTotalsFormat.Entry piece(int piece) {
         ByteWriter out = WindowTotals.Kind.POSTING.body(
-                24 + (int) Math.min(cellsInPiece(), update.cells()) * (2 + 2 * shape.width()));
+                64 + (int) Math.min(cellsInPiece(), update.cells()) * (3 + 2 * shape.width()));
         Status status = piece == 0 ? update.status() : null;
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);

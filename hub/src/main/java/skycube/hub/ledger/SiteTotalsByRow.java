@@ -44,6 +44,11 @@ public final class SiteTotalsByRow {
         return numbers.get(row);
     }
 
+    /** See {@link LongNumbering#getAll}. */
+    void numbersOf(int[] rows, long[] target) {
+        numbers.getAll(rows, target);
+    }
+
     /** The number's row, or {@link Keys#ABSENT}. */
     public int find(long number) {
         return numbers.find(number);
@@ -153,6 +158,12 @@ public final class SiteTotalsByRow {
     /** @param rows by cell */
     void addAll(NumberedCells cells, int[] rows) {
         long[][] columns = cells.columns();
+        if (cells.largeSums().isEmpty()) {
+            for (int measure = 0; measure < columns.length; measure++) {
+                own.mergeColumn(measure, rows, columns[measure]);
+            }
+            return;
+        }
         for (int cell = 0; cell < rows.length; cell++) {
             for (int measure = 0; measure < columns.length; measure++) {
                 long total = columns[measure][cell];

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,9 @@ final class WindowCache {
     private final Store store;
     private final WorkerPool workerPool;
     private final Map<WindowId, Slot> slots = new ConcurrentHashMap<>();
+    /** By view, the numbers that its next window takes. They are kept for as long as a window in memory uses them, and so counts them. */
+    private final Map<Long, ViewKeyNumbers> keyNumbers = new ConcurrentHashMap<>();
+
     private final ShelvedWindows shelved = new ShelvedWindows();
     private final long maxHeapBytes;
     /** The windows are trimmed whenever they have grown by this much, and may always keep as much. */
@@ -233,7 +237,7 @@ final class WindowCache {
         }
         Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
         slot.shape = shape;
-        var windowTotals = new WindowTotals(id, shape);
+        WindowTotals windowTotals = newTotals(id, shape);
         slot.windowTotals = windowTotals;
         slot.heapBytes = 0;
         slot.usedAt = now;
@@ -358,13 +362,17 @@ final class WindowCache {
     void trim(long memoryBytes, Now time) {
         now = time.elapsed();
         long held = 0;
+        var inUse = new HashSet<ViewKeyNumbers>();
         for (Use use : latestUses()) {
             held += use.windowTotals.memoryBytes();
             long briefMillis = use.windowTotals.isOpen() ? OPEN_IDLE_MILLIS : SEALED_IDLE_MILLIS;
             if (now - use.at > (held > memoryBytes ? briefMillis : IDLE_MILLIS)) {
                 use.slot.leaveMemory(use.windowTotals);
+            } else {
+                use.windowTotals.keyNumbers().ifPresent(inUse::add);
             }
         }
+        keyNumbers.values().retainAll(inUse);
     }
 
     /** Lets go of those that the heap has no room for. Other threads that add to the windows wait meanwhile. */
@@ -449,7 +457,7 @@ final class WindowCache {
      * would meet too, and at each start. So it costs this window and not the store.
      */
     private @Nullable WindowTotals load(WindowId id, ViewShape shape) {
-        var windowTotals = new WindowTotals(id, shape);
+        WindowTotals windowTotals = newTotals(id, shape);
         try {
             windowTotals.load(store);
             return windowTotals;
@@ -462,6 +470,14 @@ final class WindowCache {
             store.write(changes);
             return null;
         }
+    }
+
+    private WindowTotals newTotals(WindowId id, ViewShape shape) {
+        return new WindowTotals(
+                id,
+                shape,
+                () -> keyNumbers.compute(
+                        id.view(), (_, old) -> old == null || old.isWornOut() ? new ViewKeyNumbers() : old));
     }
 
     private static void deleteTotals(WindowId id, Consumer<Store.Change> changes) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -53,13 +54,20 @@ final class WindowTotals {
     private final WindowId id;
     private final ViewShape shape;
     private final NumberedKeySet keys = new NumberedKeySet();
+    private final WindowGroupFinder groups;
     private final WindowTotalsFormat entries;
     private final WindowSiteTotalsTable bySite = new WindowSiteTotalsTable();
     private final MergedTotals merged;
 
     private long bytesWhenLastGrown;
 
+    /** For a window that shares no numbers with others. */
     WindowTotals(WindowId id, ViewShape shape) {
+        this(id, shape, ViewKeyNumbers::new);
+    }
+
+    WindowTotals(WindowId id, ViewShape shape, Supplier<ViewKeyNumbers> numbersOfView) {
+        groups = new WindowGroupFinder(keys, shape, numbersOfView);
         this.id = id;
         this.shape = shape;
         merged = new MergedTotals(shape);
@@ -76,6 +84,10 @@ final class WindowTotals {
 
     NumberedKeySet keys() {
         return keys;
+    }
+
+    Optional<ViewKeyNumbers> keyNumbers() {
+        return groups.numbers();
     }
 
     @Nullable
@@ -131,7 +143,11 @@ final class WindowTotals {
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
     long heapBytes() {
-        return EMPTY_BYTES + keys.heapBytes() + merged.heapBytes(keys.size()) + bySite.get(Sum.HEAP_BYTES);
+        return EMPTY_BYTES
+                + keys.heapBytes()
+                + groups.heapBytes()
+                + merged.heapBytes(keys.size())
+                + bySite.get(Sum.HEAP_BYTES);
     }
 
     /** The part of that which can never spill. */
@@ -263,25 +279,36 @@ final class WindowTotals {
             cells += update.cells();
         }
         WorkerPool hands = cells > FEW_CELLS ? workerPool : WorkerPool.NONE;
-        List<PendingUpdate> postings = hands.map(
-                wave, update -> new PendingUpdate(update, shape, requireNonNull(siteTotals(update.site())), keys));
-        postings.forEach(posting -> posting.addToWindow(keys, merged));
-        hands.forEach(postings, PendingUpdate::addToSite);
-        write(postings, hands, changes);
+        List<PendingUpdate> postings = addToWindow(wave, hands);
+        entries.add(
+                hands.map(postings, posting -> {
+                    posting.addToSite(keys.size());
+                    return posting.piece(0);
+                }),
+                changes);
         for (PendingUpdate posting : postings) {
+            for (int piece = 1; piece < posting.pieces(); piece++) {
+                entries.add(List.of(posting.piece(piece)), changes);
+            }
             if (!posting.onlyAdds()) {
                 bySite.update(posting.site());
             }
         }
     }
 
-    private void write(List<PendingUpdate> postings, WorkerPool hands, Consumer<Store.Change> changes) {
-        entries.add(hands.map(postings, posting -> posting.piece(0)), changes);
-        for (PendingUpdate posting : postings) {
-            for (int piece = 1; piece < posting.pieces(); piece++) {
-                entries.add(List.of(posting.piece(piece)), changes);
-            }
+    /** Only one thread can add keys. So a few sites go first while those are mostly new, and the others then find them side by side. */
+    private List<PendingUpdate> addToWindow(List<WindowUpdate> wave, WorkerPool hands) {
+        var postings = new ArrayList<PendingUpdate>(wave.size());
+        for (int lot = keys.size() < wave.getFirst().cells() ? 1 : wave.size();
+                postings.size() < wave.size();
+                lot *= 4) {
+            List<PendingUpdate> next = hands.map(
+                    wave.subList(postings.size(), Math.min(wave.size(), postings.size() + lot)),
+                    update -> new PendingUpdate(update, shape, requireNonNull(siteTotals(update.site())), groups));
+            next.forEach(posting -> posting.addToWindow(groups, merged));
+            postings.addAll(next);
         }
+        return postings;
     }
 
     private void rewrite(Consumer<Store.Change> changes) {
