@@ -33,6 +33,10 @@
 - [What a follower does about totals](decisions/followers.md)
 - [Which dimensions outlive their records](decisions/roll-up-dimensions.md)
 
+### alerts
+
+- [Rules and questions while a site is away](decisions/rules-and-absent-sites.md)
+
 ### design
 
 - [What came before, and why this design](decisions/prior-art.md)

@@ -5,7 +5,7 @@ import {byId, hasSelectedText, html, isPressed, pressed, show} from './dom.js';
 import {counted, duration, value} from './format.js';
 
 /** @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: 'firing' | 'pending' | 'undecided', since: number}} Alert */
-/** @typedef {{name: string, firing: number, pending: number, undecided: number, more: number}} Counts */
+/** @typedef {{name: string, firing: number, pending: number, undecided: number, more: number, waiting_for?: string[]}} Counts */
 /** @typedef {{url: string, failure: string | null}} Alertmanager */
 /** @typedef {(labels: Record<string, string>, since: number) => void} Opener */
 
@@ -28,10 +28,12 @@ export async function showAlerts({time, alertmanagers}, onOpen) {
   byId('alerts-stale').hidden = true;
   const total = (/** @type {Alert['state']} */ state) => rules.reduce((sum, rule) => sum + rule[state], 0);
   const failing = alertmanagers.filter(receiver => receiver.failure);
+  const waiting = rules.filter(rule => rule.waiting_for);
   byId('alerts-card').hidden = rules.length === 0 && failing.length === 0;
   show('alerts-summary', `${value(total('firing'))} firing, ${value(total('pending'))} pending, ${value(total('undecided'))} undecided`,
     total('firing') + total('pending') + total('undecided') > SHOWN && ` · the first ${SHOWN} are shown`,
     more > 0 && ` · ${counted(more, 'more row is', 'more rows are')} true beyond the rules’ caps`,
+    waiting.length > 0 && ` · ${counted(waiting.length, 'rule waits', 'rules wait')} for ${[...new Set(waiting.flatMap(rule => rule.waiting_for))].join(', ')}`,
     alertmanagers.length === 0 && ' · nobody is paged, since the topology names no Alertmanager');
   show('alerts-trouble', failing.map(({url, failure}) => html('p', {}, `The Alertmanager at ${url} does not take this hub’s alerts: ${failure}`)));
   if (hasSelectedText('alerts') || isPressed('alerts')) return;

@@ -26,8 +26,11 @@ import skycube.sql.SqlException;
  * whatever the {@link PartAnswerSource} throws.
  */
 public final class OneTimeSqlRunner {
-    /** @param columns the answer's, with DuckDB's types */
-    public record TypedAnswer(Answer answer, List<TypedColumn> columns) {}
+    /**
+     * @param columns the answer's, with DuckDB's types
+     * @param parts the answers of its reads of the records, which may be about different sites
+     */
+    public record TypedAnswer(Answer answer, List<TypedColumn> columns, List<Answer> parts) {}
 
     private final Schema schema;
     private final DuckDbSessions pool;
@@ -104,7 +107,7 @@ public final class OneTimeSqlRunner {
             parts = fetcher(cut, renewed, isAbandoned).answer(result.keyLists(), asked, question.timeoutMillis());
         }
         if (!cut.hasOuter()) {
-            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns());
+            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns(), parts);
         }
         try (DuckDbSession session = pool.open(SiteDialectCheck.outerMillis(question.timeoutMillis()), isAbandoned)) {
             result.tables().forEach(use -> session.load(tableOf(use, question)));
@@ -116,7 +119,7 @@ public final class OneTimeSqlRunner {
             }
             boolean areTablesFinal =
                     result.tables().stream().allMatch(use -> use.table().isFinal());
-            return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns());
+            return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns(), parts);
         }
     }
 

@@ -134,7 +134,7 @@ public final class PostgresServer implements AutoCloseable {
         String owner = ownerOf(token)
                 .orElseThrow(() -> SqlState.INVALID_PASSWORD.error(
                         "password authentication failed: the password must be an operator's token"));
-        var settings = new Settings(startup.parameters());
+        var settings = new Settings(startup.parameters(), databaseOf(token).tolerance());
         long cancelKey = connections.promote(connection, owner);
         connection.onLogin(() -> ownerOf(token).filter(owner::equals).isPresent());
         connection.out().loggedIn(cancelKey);

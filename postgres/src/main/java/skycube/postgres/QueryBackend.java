@@ -3,6 +3,7 @@ package skycube.postgres;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoublePredicate;
 import skycube.duckdb.TypedColumn;
 import skycube.postgres.catalog.Relation;
 import skycube.postgres.protocol.PostgresError;
@@ -21,6 +22,7 @@ public interface QueryBackend {
      * @param rows they are read once. Their values are those of a {@link skycube.duckdb.ResultTable}
      * @param memoryBytes about what it costs to keep the rows until the client has read them
      * @param shortfall why the rows are not the whole truth, if they are not
+     * @param isTolerated says whether a session with that {@code skycube.tolerate_missing} takes them all the same
      * @param remark what else the client should know of them
      */
     record Answer(
@@ -28,7 +30,13 @@ public interface QueryBackend {
             Iterable<? extends List<?>> rows,
             long memoryBytes,
             Optional<String> shortfall,
+            DoublePredicate isTolerated,
             Optional<String> remark) {}
+
+    /** What {@code skycube.tolerate_missing} is until the client sets it. */
+    default double tolerance() {
+        return 0;
+    }
 
     List<Relation> relations();
 

@@ -15,6 +15,7 @@ import skycube.postgres.protocol.SqlState;
 /** A session's settings. A value that would change what an answer means, and cannot be honoured, is refused. */
 final class Settings {
     static final String PARTIAL = "skycube.partial";
+    static final String TOLERANCE = "skycube.tolerate_missing";
 
     /** What a client is told of when it has logged in. */
     static final List<String> REPORTED = List.of(
@@ -33,6 +34,7 @@ final class Settings {
 
     private static final String ON = "on|true|yes|1";
     private static final String ANY = ".{0,200}";
+    private static final String SHARE = "0|0?\\.\\d{1,20}|\\d(\\.\\d{1,20})?e-0?[1-9]\\d?";
     private static final String DURATION = "(\\d{1,9}) ?(ms|s|min|m|h|)";
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.]+)=(\\S*)");
 
@@ -41,6 +43,9 @@ final class Settings {
 
     private static final Map<String, Setting> KNOWN = Map.ofEntries(
             Map.entry(PARTIAL, new Setting("off", ON + "|off|false|no|0", false, "on or off")),
+            Map.entry(
+                    TOLERANCE,
+                    new Setting("0", SHARE, false, "a share of the records, at least 0 and below 1, such as 0.05")),
             Map.entry(TIMEOUT, new Setting("10s", DURATION, false, "a duration such as '30s'")),
             Map.entry(STATEMENT_TIMEOUT, new Setting("0", DURATION, false, "a duration such as '30s'")),
             fixed("server_version", "15.0", ""),
@@ -70,7 +75,8 @@ final class Settings {
     private final Map<String, String> ofTransaction = new HashMap<>();
 
     /** Drivers send their machine's time zone and more at every login. What cannot be honoured of that is passed over, and they are told what holds. */
-    Settings(Map<String, String> startup) {
+    Settings(Map<String, String> startup, double tolerance) {
+        ofSession.put(TOLERANCE, tolerance == 0 ? "0" : Double.toString(tolerance));
         startup.forEach((name, value) -> {
             if (KNOWN.get(lower(name)) instanceof Setting setting && !setting.isFixed) {
                 set(name, value, false);
@@ -116,6 +122,10 @@ final class Settings {
 
     boolean allowsPartialAnswers() {
         return lower(get(PARTIAL)).matches(ON);
+    }
+
+    double tolerance() {
+        return Double.parseDouble(get(TOLERANCE));
     }
 
     /** How long the sites may take. */

@@ -110,10 +110,14 @@ record StatementRunner(
 
     private StatementResult.Rows ask(Statement statement, BooleanSupplier isCancelled) throws InterruptedException {
         QueryBackend.Answer answer = database.get().answer(inDuckDb(statement), settings.timeoutMillis(), isCancelled);
-        if (answer.shortfall().isPresent() && !settings.allowsPartialAnswers()) {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.error(answer.shortfall()
-                            .get() + ". Ask again, wait longer with SET skycube.timeout, or take such answers with SET "
-                    + Settings.PARTIAL + " = on");
+        if (answer.shortfall().isPresent()
+                && !settings.allowsPartialAnswers()
+                && !answer.isTolerated().test(settings.tolerance())) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.error(
+                    answer.shortfall().get()
+                            + ". Ask again, wait longer with SET skycube.timeout, do without a share of the records with SET "
+                            + Settings.TOLERANCE + ", or take all such answers with SET "
+                            + Settings.PARTIAL + " = on");
         }
         return new StatementResult.Rows(
                 StatementResult.Rows.fieldsOf(answer.columns()),

@@ -129,6 +129,26 @@ class DriverTest {
     }
 
     @Test
+    void aToleranceLetsAnAnswerThroughWithANoticeAndABadOneChangesNothing() throws SQLException {
+        database.shortfall = Optional.of("syd is missing");
+        try (var connection = port.connect("options=-c%20skycube.tolerate_missing=0.05");
+                var statement = connection.createStatement()) {
+            assertRefused("55000", "SET skycube.tolerate_missing", () -> lines(connection, "SELECT 1"));
+            statement.execute("SET skycube.tolerate_missing = 0.2");
+            for (String bad : List.of("1", "1.0", "-0.1", "'5%'", "'NaN'", "2e-0", "''", "on")) {
+                assertRefused("22023", "below 1", () -> lines(connection, "SET skycube.tolerate_missing = " + bad));
+            }
+
+            assertThat(lines(statement.executeQuery("SELECT 1"))).containsExactly("1");
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("syd is missing");
+            statement.execute("RESET skycube.tolerate_missing");
+            assertThat(lines(connection, "SHOW skycube.tolerate_missing")).containsExactly("0.05");
+        } finally {
+            database.shortfall = Optional.empty();
+        }
+    }
+
+    @Test
     void anAnswerThatLacksSomethingIsAnErrorUntilTheSessionAsksForIt() throws SQLException {
         database.shortfall = Optional.of("syd is missing");
         try (var strict = port.connect("");

@@ -49,7 +49,13 @@ final class DuckDatabase implements QueryBackend, AutoCloseable {
             Thread.sleep(10);
         }
         ResultTable result = run(sql, () -> false);
-        return new Answer(result.columns(), result, result.memoryBytes(), shortfall, Optional.empty());
+        return new Answer(
+                result.columns(),
+                result,
+                result.memoryBytes(),
+                shortfall,
+                tolerance -> tolerance >= 0.1,
+                Optional.empty());
     }
 
     @Override

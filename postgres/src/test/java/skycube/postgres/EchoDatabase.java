@@ -25,6 +25,11 @@ final class EchoDatabase implements QueryBackend {
     public Answer answer(String sql, long timeoutMillis, BooleanSupplier isCancelled) {
         int rows = sql.contains("many") ? 1_000_000 : 1;
         return new Answer(
-                COLUMNS, Collections.nCopies(rows, List.of(sql)), 40L * rows, Optional.empty(), Optional.empty());
+                COLUMNS,
+                Collections.nCopies(rows, List.of(sql)),
+                40L * rows,
+                Optional.empty(),
+                _ -> true,
+                Optional.empty());
     }
 }

@@ -2,6 +2,7 @@ package skycube.site;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.cube.aggregate.ExactPercentileView;
+import skycube.wire.FlowMessage;
 
 /**
  * The totals of the standing queries' views, as the uplink sees them. Every node keeps them, so that any can take over
@@ -107,6 +109,11 @@ public interface Cube {
 
     /** How many late records are booked in the span, as of the latest cut. */
     long late(Span span);
+
+    /** How many records the site has lately saved, up to that time at most, once that is known. */
+    default Optional<FlowMessage.RecordRate> recordRate(long time) {
+        return Optional.empty();
+    }
 
     /** The site's silent producers, as of the latest cut or later. */
     default SilentProducers silence() {

@@ -11,6 +11,12 @@ public enum Feature {
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
     STORED_PARKED_RANGES(10),
 
+    /** Sites tell the hubs how many records they save, by {@link FlowMessage.RecordRate}. The hubs store that, and tell each other. */
+    SITE_RATES(10),
+
+    /** A stored alert says how many of each site's producers had fallen silent before it began. */
+    STORED_SILENT_PRODUCERS(10),
+
     /**
      * A site's log remembers unnamed batches for a day, lets a producer reuse the name of an ended lease, and puts off old records after
      * every start on disks that may be old. These rules decide what a stored entry means, so a log whose fleet has format 8 keeps the earlier ones.

@@ -1,10 +1,34 @@
 package skycube.wire;
 
 import java.util.List;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Span;
 
 /** The messages that tell a site how much a hub can take. {@link FlowMessageFormats} has their bytes. */
 public sealed interface FlowMessage extends Message {
+    /**
+     * A site's records over the span that ends at {@code through}, and is at most an hour long.
+     *
+     * @param millis the span's length. It is shorter while the node that counts has not run for an hour
+     */
+    record RecordRate(long through, long millis, long recordsPerHour) implements FlowMessage {
+        public static final long HOUR_MILLIS = 3_600_000;
+
+        void write(ByteWriter out) {
+            out.varint(through / 1_000).varint(millis / 1_000).varint(recordsPerHour);
+        }
+
+        static RecordRate read(ByteReader in) {
+            var rate = new RecordRate(1_000 * in.varint(), 1_000L * in.below(3_601), in.varint());
+            if (rate.through < 0 || rate.recordsPerHour < 0) {
+                throw new CorruptException("a rate of records is negative");
+            }
+            return rate;
+        }
+    }
+
     /**
      * From a hub to its sites, whenever it changes.
      *

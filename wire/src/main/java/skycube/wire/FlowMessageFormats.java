@@ -12,6 +12,7 @@ import skycube.wire.FlowMessage.Full;
 /** The bytes of each {@link FlowMessage}. */
 final class FlowMessageFormats {
     static final List<MessageFormat<?>> ALL = List.of(
+            format(190, FlowMessage.RecordRate.class, FlowMessage.RecordRate::write, FlowMessage.RecordRate::read),
             format(9, FlowControl.class, FlowMessageFormats::writeFlowControl, FlowMessageFormats::readFlowControl));
 
     private FlowMessageFormats() {}

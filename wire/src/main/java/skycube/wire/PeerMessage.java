@@ -1,6 +1,12 @@
 package skycube.wire;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 
 /** The messages that the two hubs use to relay for sites, and to tell each other what they have heard. {@link PeerMessageFormats} has their bytes. */
 public sealed interface PeerMessage extends Message {
@@ -45,6 +51,32 @@ public sealed interface PeerMessage extends Message {
      * @param expiredBy the finals of windows that ended by this time may have been deleted, and must not be made again
      */
     record Clock(long time, boolean isBySites, long expiredBy) implements PeerMessage {}
+
+    /**
+     * Between hubs: the newest rates that the sender knows of those sites.
+     *
+     * @param fleetThen if they have stopped reporting, each site's records an hour at that time. Otherwise it is empty
+     */
+    record SiteRates(Map<String, FlowMessage.RecordRate> rates, Map<String, Long> fleetThen) implements PeerMessage {
+        public void write(ByteWriter out) {
+            out.list(new TreeMap<>(rates).entrySet(), site -> site.getValue().write(out.text(site.getKey())));
+            out.list(
+                    new TreeMap<>(fleetThen).entrySet(),
+                    site -> out.text(site.getKey()).varint(site.getValue()));
+        }
+
+        public static SiteRates read(ByteReader in) {
+            return new SiteRates(bySite(in, () -> FlowMessage.RecordRate.read(in)), bySite(in, in::varint));
+        }
+
+        private static <T> Map<String, T> bySite(ByteReader in, Supplier<T> reader) {
+            var values = new HashMap<String, T>();
+            for (int left = in.count(); left > 0; left--) {
+                values.put(in.text(), reader.get());
+            }
+            return values;
+        }
+    }
 
     /** Between hubs: when the sender last went on with a disk that may have been empty or old, or the least long. */
     record DiskLostAt(long time) implements PeerMessage {}

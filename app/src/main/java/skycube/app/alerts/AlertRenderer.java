@@ -53,11 +53,7 @@ public final class AlertRenderer {
             }
         }
         json.writeEndArray();
-        json.writePOJOField(
-                "rules",
-                rules.stream()
-                        .map(rule -> counts(List.of(rule)).put("name", rule.name()))
-                        .toList());
+        json.writePOJOField("rules", rules.stream().map(AlertRenderer::summary).toList());
         json.writeNumberField("more", more(rules));
         json.writeEndObject();
         json.flush();
@@ -92,6 +88,12 @@ public final class AlertRenderer {
                     "skycube_alerts_left_out",
                     "True rows that have no alert because of the rule's cap.",
                     rule.more(),
+                    "alert",
+                    rule.name());
+            metrics.gauge(
+                    "skycube_alerts_waiting_for",
+                    "Sites without which some of the rule's rows cannot be judged.",
+                    rule.waitingFor().size(),
                     "alert",
                     rule.name());
         }
@@ -131,6 +133,11 @@ public final class AlertRenderer {
             json.writeStringField(text.getKey(), text.getValue());
         }
         json.writeEndObject();
+    }
+
+    private static ObjectNode summary(RuleAlerts rule) {
+        ObjectNode summary = counts(List.of(rule)).put("name", rule.name());
+        return rule.waitingFor().isEmpty() ? summary : summary.putPOJO("waiting_for", rule.waitingFor());
     }
 
     private static ObjectNode counts(List<RuleAlerts> rules) {

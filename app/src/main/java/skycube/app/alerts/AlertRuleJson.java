@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.app.topology.ConfigValueReader;
+import skycube.app.topology.Shares;
 import skycube.app.topology.Times;
 import skycube.hub.alerts.LabelSanitizer;
 import skycube.hub.alerts.SiteAlerts;
@@ -29,17 +30,9 @@ public final class AlertRuleJson {
                 .get("for")
                 .as(Times::duration, 0L);
         alert.get("for").require(forMillis <= MAX_FOR_MILLIS, "must be 30d at most");
-        double tolerance = alert.get("tolerate_missing").as(AlertRuleJson::tolerance, 0.0);
+        double tolerance = alert.get("tolerate_missing").as(Shares::tolerance, 0.0);
         return Optional.of(
                 new AlertRule(forMillis, texts(alert.get("labels")), texts(alert.get("annotations")), tolerance));
-    }
-
-    /** @throws IllegalArgumentException unless the text is a share that may be tolerated */
-    public static double tolerance(String text) {
-        if (!text.matches("\\d*\\.?\\d+([eE]-?\\d+)?") || !AlertRule.isTolerance(Double.parseDouble(text))) {
-            throw new IllegalArgumentException("expected a share of the records, at least 0 and below 1, such as 0.05");
-        }
-        return Double.parseDouble(text);
     }
 
     public static ObjectNode write(AlertRule rule) {

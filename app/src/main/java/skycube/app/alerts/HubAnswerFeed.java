@@ -3,6 +3,7 @@ package skycube.app.alerts;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -11,12 +12,20 @@ import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.SiteShares;
+import skycube.outer.cut.RowLocations;
 import skycube.outer.hub.CompiledQuery;
 import skycube.outer.hub.StandingAnswerService;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** Gives alerts the same answers that a stream gets. */
-public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition> hasUpperLimit) implements AnswerFeed {
+public record HubAnswerFeed(
+        Hub hub,
+        Streams streams,
+        Predicate<QueryDefinition> hasUpperLimit,
+        Function<QueryDefinition, RowLocations> locations)
+        implements AnswerFeed {
     /** As {@link Hub#follow}. */
     public interface Streams {
         boolean follow(
@@ -25,11 +34,15 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
 
     /** For a hub whose queries have no outer SQL. */
     public HubAnswerFeed(Hub hub) {
-        this(hub, Hub::follow, query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit());
+        this(
+                hub,
+                Hub::follow,
+                query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit(),
+                query -> CompiledQuery.of(hub.schema(), query).locations());
     }
 
     public HubAnswerFeed(Hub hub, StandingAnswerService standing) {
-        this(hub, standing::follow, standing::hasUpperLimit);
+        this(hub, standing::follow, standing::hasUpperLimit, standing::locationsOf);
     }
 
     @Override
@@ -81,7 +94,21 @@ public record HubAnswerFeed(Hub hub, Streams streams, Predicate<QueryDefinition>
     @Override
     public Shape shapeOf(QueryDefinition query) {
         CompiledQuery compiled = CompiledQuery.of(hub.schema(), query);
-        return new Shape(compiled.cut().keyNames(), hasUpperLimit.test(query));
+        boolean waitsForAll = hasUpperLimit.test(query);
+        RowLocations rows = locations.apply(query);
+        // Another site's row could take the place of one that is there for want of records.
+        return new Shape(
+                compiled.cut().keyNames(), waitsForAll, waitsForAll && rows.relatesRows() ? Map.of() : rows.columns());
+    }
+
+    @Override
+    public Fleet fleet() {
+        return hub.fleet();
+    }
+
+    @Override
+    public SiteShares shares() {
+        return hub.siteShares();
     }
 
     @Override

@@ -19,14 +19,19 @@ public final class SqlRequestParser {
     private SqlRequestParser() {}
 
     static OneTimeQuestion read(HttpCall call) throws IOException {
-        ConfigValueReader body = call.json("sql", "from", "to", "timeout");
+        ConfigValueReader body = call.json("sql", "from", "to", "timeout", "wait_for_missing");
         return Problem.ifInvalid(() -> {
             OptionalLong from = boundary(body.get("from"));
             OptionalLong to = boundary(body.get("to"));
             body.get("to").require(to.orElse(Long.MAX_VALUE) > from.orElse(0), "must be later than from");
             long timeout = body.get("timeout").as(Times::duration, DEFAULT_TIMEOUT_MILLIS);
             body.get("timeout").require(timeout <= MAX_TIMEOUT_MILLIS, "must be 1h at most");
-            return new OneTimeQuestion(body.get("sql").text(), from, to, timeout);
+            return new OneTimeQuestion(
+                    body.get("sql").text(),
+                    from,
+                    to,
+                    timeout,
+                    body.get("wait_for_missing").flag(false));
         });
     }
 

@@ -3,6 +3,7 @@ package skycube.app.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,7 +72,25 @@ public final class AlertsCommand implements Subcommand, Runnable {
                         .valueStream()
                         .filter(rule -> rule.get("more").asLong() > 0)
                         .map(rule -> "\n" + rule.get("name").asText() + ": " + summary(rule))
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + waiting(reply.get("rules"));
+    }
+
+    /** Thousands of rules may wait for the same sites, so they share a line. */
+    private static String waiting(JsonNode rules) {
+        var bySites = new TreeMap<String, List<String>>();
+        rules.valueStream()
+                .filter(rule -> rule.has("waiting_for"))
+                .forEach(rule -> bySites.computeIfAbsent(
+                                rule.get("waiting_for")
+                                        .valueStream()
+                                        .map(JsonNode::asText)
+                                        .collect(Collectors.joining(", ")),
+                                _ -> new ArrayList<>())
+                        .add(rule.get("name").asText()));
+        return bySites.entrySet().stream()
+                .map(sites -> "\nWaiting for " + sites.getKey() + ": " + String.join(", ", sites.getValue()))
+                .collect(Collectors.joining());
     }
 
     private static long total(JsonNode counts) {

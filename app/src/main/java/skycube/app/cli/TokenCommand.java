@@ -22,6 +22,7 @@ import skycube.app.security.TokenFile;
 import skycube.app.security.TokenGrant;
 import skycube.app.security.Tokens;
 import skycube.app.topology.ConfigValueReader;
+import skycube.app.topology.Shares;
 import skycube.app.topology.Topology;
 import skycube.sql.RowLevelAccessFilter;
 import skycube.sql.SqlException;
@@ -72,6 +73,13 @@ public final class TokenCommand implements Subcommand {
                             description = "For the role ingest, the sites that take it (default: all).")
                     @Nullable
                     List<String> sites,
+            @Option(
+                            names = "--tolerate-missing",
+                            paramLabel = "SHARE",
+                            defaultValue = "0",
+                            description =
+                                    "At the PostgreSQL port, answer without sites that had at most this share of the records, such as 0.05.")
+                    String tolerance,
             @Mixin QuotaOptions limits) {
         Path file = fileOf(name);
         if (Files.exists(file)) {
@@ -85,7 +93,8 @@ public final class TokenCommand implements Subcommand {
                     where,
                     requireNonNullElse(lookups, List.of()),
                     requireNonNullElse(sites, List.of()),
-                    limits.quota());
+                    limits.quota(),
+                    Shares.tolerance(tolerance));
             requireFitsTopology(grant);
             SecretsFolder.write(file, new TokenFile(token, grant).text());
         } catch (SqlException e) {

@@ -132,7 +132,7 @@ final class AnswerHandlers {
             throws InterruptedException {
         return HangUpWatch.await(
                 hasHungUp,
-                isAbandoned -> sql.oneTime(scope).answer(question, isAbandoned).answer());
+                isAbandoned -> sql.answer(question, scope, isAbandoned).answer());
     }
 
     void report(Metrics metrics) {

@@ -3,7 +3,8 @@ package skycube.app.hub;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import skycube.app.SystemClock;
 import skycube.app.answers.QuotaEnforcer;
 import skycube.cube.Schema;
@@ -11,6 +12,7 @@ import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.HeapShare;
 import skycube.outer.Lookups;
+import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
 import skycube.outer.ReaderScope;
 import skycube.outer.cut.TableCatalog;
@@ -18,12 +20,13 @@ import skycube.outer.cut.TableName;
 import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.OuterFinalsMaker;
+import skycube.outer.hub.SitesTable;
 import skycube.outer.hub.StandingAnswerService;
 
 /** The SQL above the hub, put together. No child process is started until a query needs one, or {@link SqlWarmUp} expects that. */
 record OuterSqlComponents(
         HubCaller hubCaller,
-        Function<ReaderScope, OneTimeSqlRunner> oneTimeByScope,
+        BiFunction<ReaderScope, Boolean, OneTimeSqlRunner> oneTimeByScope,
         StandingAnswerService standing,
         Lookups lookups,
         QuotaEnforcer quotas) {
@@ -51,15 +54,16 @@ record OuterSqlComponents(
         var quotas = new QuotaEnforcer(
                 (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
         var sites = new HubPartSource(hubCaller);
-        Function<ReaderScope, OneTimeSqlRunner> oneTime = scope -> {
+        BiFunction<ReaderScope, Boolean, OneTimeSqlRunner> oneTime = (scope, waitsForMissing) -> {
             var checkedLookups = new QuestionLookups(
                     lookups, () -> hubCaller.await((hub, now) -> hub.awaitCatalogChanges(LOOKUP_CHECK_MILLIS, now)));
-            TableCatalog tables =
-                    AnswersTable.catalog(hubCaller, standing, scope).or(scope.lookupsOf(checkedLookups));
+            TableCatalog tables = AnswersTable.catalog(hubCaller, standing, scope)
+                    .or(SitesTable.catalog(hubCaller, scope))
+                    .or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(
                     hubCaller.hub().schema(),
                     questions.shareOf(scope.owner()),
-                    quotas.limiting(sites.shareOf(scope.owner()), scope),
+                    quotas.limiting(sites.shareOf(scope.owner(), waitsForMissing), scope),
                     tables,
                     scope);
         };
@@ -71,7 +75,12 @@ record OuterSqlComponents(
     }
 
     OneTimeSqlRunner oneTime(ReaderScope scope) {
-        return oneTimeByScope.apply(scope);
+        return oneTimeByScope.apply(scope, false);
+    }
+
+    OneTimeSqlRunner.TypedAnswer answer(OneTimeQuestion question, ReaderScope scope, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        return oneTimeByScope.apply(scope, question.waitsForMissing()).answer(question, isAbandoned);
     }
 
     /** The tables that a one-time question can read besides the records, with their columns. */
@@ -87,6 +96,7 @@ record OuterSqlComponents(
                 .forEach(query -> tables.put(
                         new TableName(AnswersTable.SCHEMA, query.getKey()),
                         new AnswersTable(hubCaller, standing, query.getValue()).columns()));
+        tables.put(SitesTable.NAME, SitesTable.COLUMNS);
         return tables;
     }
 }

@@ -18,6 +18,7 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.SpillChecks;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.model.SiteShares;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
 import skycube.outer.UnansweredException;
@@ -44,7 +45,7 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
         try {
             sql.tables(grant.scope())
                     .forEach((name, columns) -> relations.add(new Relation(
-                            name.schema().isEmpty() ? Relation.PUBLIC : name.schema(), name.name(), columns)));
+                            name.schema().isEmpty() ? Relation.PUBLIC : name.writtenSchema(), name.name(), columns)));
             return relations;
         } catch (Problem e) {
             throw refusal(e);
@@ -73,7 +74,7 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
     public Answer answer(String text, long timeoutMillis, BooleanSupplier isCancelled) throws InterruptedException {
         audit.accept(new AuditLog.Entry(grant.name(), "postgres", "SQL", text, 0));
         OneTimeSqlRunner.TypedAnswer typed =
-                refusing(() -> sql.oneTime(grant.scope()).answer(question(text, timeoutMillis), isCancelled));
+                refusing(() -> sql.answer(question(text, timeoutMillis), grant.scope(), isCancelled));
         var answer = typed.answer();
         Iterable<Row> rows = answer.rows()::iterator;
         Iterable<List<?>> values = () -> StreamSupport.stream(rows.spliterator(), false)
@@ -85,7 +86,25 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
                 })
                 .iterator();
         SpillChecks.beforeOutput(); // An answer without rows may rest on the spill too.
-        return new Answer(typed.columns(), values, answer.rows().memoryBytes(), shortfall(answer), remark(answer));
+        return new Answer(
+                typed.columns(),
+                values,
+                answer.rows().memoryBytes(),
+                shortfall(answer),
+                tolerance -> isTolerated(typed, sql.hubCaller().hub().siteShares(), tolerance),
+                remark(answer));
+    }
+
+    @Override
+    public double tolerance() {
+        return grant.tolerateMissing();
+    }
+
+    /** Each read of the records goes by its own sites, since one that lacks all of them must not pass beside a larger one. */
+    static boolean isTolerated(OneTimeSqlRunner.TypedAnswer typed, SiteShares shares, double tolerance) {
+        return typed.answer().exact()
+                && Stream.concat(Stream.of(typed.answer()), typed.parts().stream())
+                        .allMatch(read -> shares.tolerates(tolerance, read.missing(), read.siteNames()));
     }
 
     static Optional<String> shortfall(skycube.hub.model.Answer answer) {

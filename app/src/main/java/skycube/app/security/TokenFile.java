@@ -12,6 +12,7 @@ import java.util.Optional;
 import skycube.app.CommandFailure;
 import skycube.app.security.TokenGrant.Role;
 import skycube.app.topology.ConfigValueReader;
+import skycube.app.topology.Shares;
 import skycube.outer.Quota;
 
 /**
@@ -60,6 +61,9 @@ public record TokenFile(String token, TokenGrant grant) {
         grant.where().ifPresent(condition -> json.put("where", condition));
         grant.lookups().forEach(lookup -> json.withArray("lookups").add(lookup));
         grant.sites().forEach(site -> json.withArray("sites").add(site));
+        if (grant.tolerateMissing() > 0) {
+            json.put("tolerate_missing", grant.tolerateMissing());
+        }
         Quota quota = grant.quota();
         putLimit(json, "max_queries", quota.queries());
         putLimit(json, "max_questions", quota.questionsPerMinute());
@@ -80,14 +84,23 @@ public record TokenFile(String token, TokenGrant grant) {
     private static TokenFile parse(JsonNode json, String name) {
         ConfigValueReader file = ConfigValueReader.root(json)
                 .allowing(
-                        "token", "role", "where", "lookups", "sites", "max_queries", "max_questions", "max_link_bytes");
+                        "token",
+                        "role",
+                        "where",
+                        "lookups",
+                        "sites",
+                        "max_queries",
+                        "max_questions",
+                        "max_link_bytes",
+                        "tolerate_missing");
         var grant = new TokenGrant(
                 name,
                 Role.valueOf(file.get("role").text().toUpperCase(Locale.ROOT)),
                 json.has("where") ? Optional.of(file.get("where").text()) : Optional.empty(),
                 texts(json, "lookups"),
                 texts(json, "sites"),
-                new Quota(limit(file, "max_queries"), limit(file, "max_questions"), limit(file, "max_link_bytes")));
+                new Quota(limit(file, "max_queries"), limit(file, "max_questions"), limit(file, "max_link_bytes")),
+                file.get("tolerate_missing").as(Shares::tolerance, 0.0));
         return new TokenFile(file.get("token").text(), grant);
     }
 

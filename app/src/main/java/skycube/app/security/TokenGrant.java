@@ -14,9 +14,16 @@ import skycube.outer.ReaderScope;
  * @param where the condition that every record must meet which the bearer sees or counts
  * @param lookups with a condition, the only lookups that its SQL may read
  * @param sites for an ingest token, the only sites that take it. All do if it is empty
+ * @param tolerateMissing what {@code skycube.tolerate_missing} is at first in its sessions at the PostgreSQL port
  */
 public record TokenGrant(
-        String name, Role role, Optional<String> where, List<String> lookups, List<String> sites, Quota quota) {
+        String name,
+        Role role,
+        Optional<String> where,
+        List<String> lookups,
+        List<String> sites,
+        Quota quota,
+        double tolerateMissing) {
     /** Each of the last three may do all that the one before it may, but none of them saves records. */
     public enum Role {
         INGEST,
@@ -42,10 +49,11 @@ public record TokenGrant(
         require(
                 quota.equals(Quota.UNLIMITED) || role != Role.INGEST,
                 "the role ingest asks nothing, so it takes no quota");
+        require(tolerateMissing == 0 || role != Role.INGEST, "the role ingest asks nothing, so it takes no tolerance");
     }
 
     public TokenGrant(String name, Role role, Optional<String> where, List<String> lookups, List<String> sites) {
-        this(name, role, where, lookups, sites, Quota.UNLIMITED);
+        this(name, role, where, lookups, sites, Quota.UNLIMITED, 0);
     }
 
     static TokenGrant unlimited(String name, Role role) {

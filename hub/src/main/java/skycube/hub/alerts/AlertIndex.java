@@ -40,7 +40,9 @@ final class AlertIndex {
      */
     synchronized void put(String owner, RuleAlerts alerts, int ownGroups, long wakeAt) {
         remove(owner);
-        if (!alerts.alerts().isEmpty() || alerts.more() > 0) {
+        if (!alerts.alerts().isEmpty()
+                || alerts.more() > 0
+                || !alerts.waitingFor().isEmpty()) {
             withAlerts.put(owner, alerts);
         }
         var cost = new Cost(ownGroups, new Timer(wakeAt, owner));

@@ -64,7 +64,7 @@ public final class Alerting {
     private long statusReadAt = Now.LONG_AGO;
     /** Its time is the cluster's less the elapsed time. */
     private volatile RuleEvaluationContext view =
-            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, Map.of(), false, false);
+            new RuleEvaluationContext(0, Long.MIN_VALUE, Long.MAX_VALUE, FleetFacts.NONE, false, false);
 
     /**
      * Recovers from the store.
@@ -102,7 +102,7 @@ public final class Alerting {
         return isLoaded;
     }
 
-    /** The rules that have any alert, by name. */
+    /** The rules that have any alert or wait for a site, by name. */
     public List<RuleAlerts> current() {
         return parts.index().all().stream()
                 .sorted(Comparator.comparing(RuleAlerts::name))
@@ -140,12 +140,9 @@ public final class Alerting {
     private void readStatus(HubStatus status, long time, Now now) {
         parts.outbox().onServing(time, returnDetector.onStatus(status, time, now), now);
         parts.outbox().setReach(HubReach.of(status, now));
-        var heardAt = new HashMap<String, Long>();
-        status.sites().stream()
-                .filter(site -> site.silentMillis() >= 0)
-                .forEach(site -> heardAt.put(site.site(), time - site.silentMillis()));
+        var fleet = FleetFacts.of(feed.fleet(), status, feed.shares(), time);
         view = new RuleEvaluationContext(
-                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), heardAt, false, false);
+                time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), fleet, false, false);
         feed.setPresentSince(returnDetector.presentSince());
         parts.outbox().sendRestoredNews(view.hasTwinCaughtUp(), now);
         for (SiteAlerts kind : SiteAlerts.values()) {
@@ -153,7 +150,7 @@ public final class Alerting {
             List<Alert> firing = kind.firing(
                     parts.outbox().firingOf(name), status.sites(), returnDetector.hasJustReturned(now), time);
             parts.outbox().setFiring(name, firing, now);
-            parts.index().put(name, new RuleAlerts(name, firing, 0), 0, Long.MAX_VALUE);
+            parts.index().put(name, new RuleAlerts(name, firing, 0, List.of()), 0, Long.MAX_VALUE);
         }
     }
 

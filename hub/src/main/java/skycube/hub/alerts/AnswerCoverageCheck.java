@@ -1,44 +1,42 @@
 package skycube.hub.alerts;
 
-import java.util.Collections;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
 import skycube.hub.model.Answer;
+import skycube.sql.Row;
+import skycube.wire.FleetSite;
 
 /**
- * Checks which sites one answer covers, on behalf of a rule's alerts. Most of them share one set of sites, so each set
- * is checked once. For one thread.
+ * Checks which sites one answer covers, on behalf of a rule's alerts. Rows that can have the same sites share one {@link RowCoverage}, which is made
+ * when it is first needed. For one thread.
  */
 final class AnswerCoverageCheck {
     private final Answer answer;
-    private final Set<String> contributors;
-    private final Set<String> silent;
+    private final Rule rule;
+    private final RuleEvaluationContext hub;
+    private final Set<String> missing;
+    private final Set<String> empty;
     private final boolean hasEnded;
     private final boolean isSettled;
-    private final boolean isMissed;
-    private final Map<Set<String>, Set<String>> widened = new IdentityHashMap<>();
-    private final Map<Set<String>, Boolean> cleared = new IdentityHashMap<>();
 
-    AnswerCoverageCheck(Answer answer, RuleEvaluationContext hub, long slideMillis) {
+    private final Map<Column.Location, Map<String, RowCoverage>> byLocation = new HashMap<>();
+    private @Nullable RowCoverage ofAllSites;
+
+    AnswerCoverageCheck(Answer answer, Rule rule, RuleEvaluationContext hub) {
         this.answer = answer;
-        isMissed = hub.hasMissed(answer.window(), slideMillis);
-        var missing = Set.copyOf(answer.missing());
-        // A site that has long been missing stays in an answer's sites. It counts only if it had sent records ahead.
-        var empty = Set.copyOf(answer.sitesWithoutRecords());
-        contributors = answer.sites().stream()
-                .filter(site -> !missing.contains(site.site())
-                        || !empty.contains(site.site())
-                        || hub.heardAt().getOrDefault(site.site(), Long.MIN_VALUE)
-                                > answer.window().start())
-                .map(Answer.Coverage::site)
-                .collect(Collectors.toUnmodifiableSet());
-        silent = new HashSet<>(missing);
-        answer.sites().stream()
-                .filter(site -> !site.complete() || site.silentProducers() > 0)
-                .forEach(site -> silent.add(site.site()));
+        this.rule = rule;
+        this.hub = hub;
+        missing = new HashSet<>(answer.missing());
+        empty = new HashSet<>(answer.sitesWithoutRecords());
         hasEnded = answer.isFinal()
                 || end() <= hub.time()
                 || answer.sites().stream().anyMatch(Answer.Coverage::complete);
@@ -50,8 +48,8 @@ final class AnswerCoverageCheck {
         return answer.window().end();
     }
 
-    boolean isCompleteEverywhere() {
-        return hasEnded && answer.missing().isEmpty() && answer.sites().stream().allMatch(Answer.Coverage::complete);
+    boolean hasEnded() {
+        return hasEnded;
     }
 
     /** Whether the window has ended, and waits for no site but the missing ones. */
@@ -59,11 +57,10 @@ final class AnswerCoverageCheck {
         return isSettled;
     }
 
-    /** The sites that may have delivered records of the window. */
-    Set<String> sitesWithRecords() {
-        var sites = new HashSet<>(contributors);
-        answer.sites().stream().filter(Answer.Coverage::complete).forEach(site -> sites.add(site.site()));
-        return sites;
+    /** Whether a row can be there just because records are missing. Each window begins without any, and a share such as ok / greatest(count(*), 1) is 0 then. */
+    boolean needsCompleteWindow() {
+        return rule.shape().hasUpperLimit()
+                || (answer.rows().count() > 0 && empty.size() == answer.sites().size());
     }
 
     /** Whether a row that is not listed may belong to the answer all the same. */
@@ -73,26 +70,74 @@ final class AnswerCoverageCheck {
 
     /** See {@link RuleEvaluationContext#hasMissed}. */
     boolean isMissed() {
-        return isMissed;
+        return hub.hasMissed(answer.window(), rule.windows().slide());
     }
 
-    /**
-     * The sites that an alert is true for once this answer has its row. One that it was true for before stays among them while
-     * it is missing, since it may be failing still.
-     */
-    Set<String> sitesAfter(Set<String> earlier) {
-        return widened.computeIfAbsent(earlier, _ -> {
-            var sites = new HashSet<>(contributors);
-            answer.missing().stream().filter(earlier::contains).forEach(sites::add);
-            return sites.size() == contributors.size() ? contributors : Set.copyOf(sites);
+    /** A site that has long been missing stays in an answer's sites. It has delivered records only if it had sent them ahead. */
+    boolean mayHaveDelivered(String site) {
+        return !missing.contains(site)
+                || !empty.contains(site)
+                || hub.fleet().heardAt().getOrDefault(site, Long.MIN_VALUE)
+                        > answer.window().start();
+    }
+
+    /** The sites that may have delivered records of the window. */
+    Set<String> sitesWithRecords() {
+        return answer.sites().stream()
+                .filter(site -> site.complete() || mayHaveDelivered(site.site()))
+                .map(Answer.Coverage::site)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether the rule may do without those sites, in a row that can have all the others too. */
+    boolean tolerates(List<String> lacking, List<String> all) {
+        return hub.fleet().shares().tolerates(rule.settings().tolerateMissing(), lacking, all);
+    }
+
+    /** @param group the texts of the row's group columns. A null site or region, as in a total of grouping sets, leaves all sites */
+    RowCoverage of(List<String> group) {
+        for (Column.Location location : Column.Location.values()) {
+            int place = rule.placeOf(location);
+            if (place >= 0 && !group.get(place).equals(LabelSanitizer.textOf(new Row.Exact(null)))) {
+                return split(location).computeIfAbsent(group.get(place), _ -> new RowCoverage(this));
+            }
+        }
+        return ofAllSites();
+    }
+
+    /** One for each set of sites that a row can have. */
+    Collection<RowCoverage> ofAllRows() {
+        return Stream.of(Column.Location.values())
+                .filter(location -> rule.placeOf(location) >= 0)
+                .findFirst()
+                .map(location -> split(location).values())
+                .orElseGet(() -> List.of(ofAllSites()));
+    }
+
+    private RowCoverage ofAllSites() {
+        if (ofAllSites == null) {
+            var all = new RowCoverage(this);
+            answer.sites().forEach(all::add);
+            answer.missing().forEach(all::addMissing);
+            ofAllSites = all;
+        }
+        return ofAllSites;
+    }
+
+    private Map<String, RowCoverage> split(Column.Location location) {
+        return byLocation.computeIfAbsent(location, _ -> {
+            var rows = new HashMap<String, RowCoverage>();
+            Function<String, RowCoverage> rowOf =
+                    site -> rows.computeIfAbsent(labelOf(site, location), _ -> new RowCoverage(this));
+            answer.sites().forEach(site -> rowOf.apply(site.site()).add(site));
+            answer.missing().forEach(site -> rowOf.apply(site).addMissing(site));
+            return rows;
         });
     }
 
-    /**
-     * Whether a row that is not listed is surely absent from all that those sites will ever have for this window. A site that
-     * the answer does not name at all is retired or written off.
-     */
-    boolean provesAbsenceAt(Set<String> sites) {
-        return hasEnded && !hidesRows() && cleared.computeIfAbsent(sites, _ -> Collections.disjoint(silent, sites));
+    private String labelOf(String site, Column.Location location) {
+        return hub.fleet().members().get(site) instanceof FleetSite member
+                ? location.of(member.placeAt(answer.window().start()))
+                : site;
     }
 }

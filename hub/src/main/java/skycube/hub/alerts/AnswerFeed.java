@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.SiteShares;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** All that alerts need of a hub. Only the hub's thread calls it. */
@@ -17,8 +20,9 @@ public interface AnswerFeed {
      *
      * @param groupColumns those of the answer's columns that say which group a row is
      * @param hasUpperLimit whether more records can make a row vanish, by raising a total over a limit or by bringing a new extreme
+     * @param locations by their names, the group columns that give the site or region of all the records that decide a row
      */
-    record Shape(List<String> groupColumns, boolean hasUpperLimit) {}
+    record Shape(List<String> groupColumns, boolean hasUpperLimit, Map<String, Column.Location> locations) {}
 
     /** Tells the other hub since when this one has judged its rules without a break; the greatest long if it does not now. */
     void setPresentSince(long time);
@@ -42,6 +46,10 @@ public interface AnswerFeed {
     boolean isServing(Now now);
 
     HubStatus status(Now now);
+
+    Fleet fleet();
+
+    SiteShares shares();
 
     /** The time that the cluster agrees on. */
     long time(Now now);

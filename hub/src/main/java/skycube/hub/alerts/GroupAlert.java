@@ -1,7 +1,6 @@
 package skycube.hub.alerts;
 
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -18,6 +17,8 @@ import skycube.hub.alerts.TrueWindowRuns.Run;
 final class GroupAlert {
     private static final long NONE = Long.MIN_VALUE;
 
+    private static final String MISSING_SITES = "missing_sites";
+
     private final Rule rule;
     private final SortedMap<String, String> labels;
     private final boolean isFirstOfGroup;
@@ -31,7 +32,7 @@ final class GroupAlert {
     /** The newest window that has surely had the row, and the sites that it was true for then. */
     private long lastTrueIn = NONE;
 
-    private Set<String> sites = Set.of();
+    private AlertHolders holders = AlertHolders.NONE;
     /** The last window of the newest run that has outlasted the wait. It is set while the alert fires. */
     private long firedIn = NONE;
 
@@ -55,7 +56,7 @@ final class GroupAlert {
 
     GroupAlert(Rule rule, StoredRuleState.Entry stored) {
         this(rule, stored.group(), stored.since());
-        sites = stored.sites();
+        holders = stored.holders();
         values = stored.values();
         lastTrueIn = stored.lastTrueIn();
         listedIn = lastTrueIn;
@@ -97,7 +98,14 @@ final class GroupAlert {
         return needsProof() && window >= lastTrueIn;
     }
 
-    void onListed(Sighting row, AnswerCoverageCheck window, long time) {
+    /** Whether that site keeps it firing, although the newest ended window up to that one has not had its row. */
+    boolean isHeldBy(String site, AnswerCoverageCheck window) {
+        long ended = window.end() - (window.hasEnded() ? 0 : rule.windows().slide());
+        return isFiring() && lastTrueIn < ended && holders.sites().contains(site);
+    }
+
+    void onListed(Sighting row, RowCoverage sites, SilentProducerHistory silence, long time) {
+        AnswerCoverageCheck window = sites.window();
         if (!isShown()) {
             since = time;
         }
@@ -105,6 +113,7 @@ final class GroupAlert {
             listedIn = window.end();
             isInDoubt = !row.isSure();
             values = row.values();
+            noteMissing(sites);
         }
         if (!row.isSure()) {
             runs.onDoubt(window.end());
@@ -113,21 +122,27 @@ final class GroupAlert {
         runs.onTrue(window.end(), time);
         missedUpTo = window.isMissed() ? Math.max(missedUpTo, window.end()) : missedUpTo;
         if (window.end() >= lastTrueIn) {
-            sites = window.sitesAfter(needsProof() ? sites : Set.of());
+            holders = sites.holdersAfter(needsProof() ? holders : AlertHolders.NONE, silence);
             lastTrueIn = window.end();
             awaitsNewWindow = window.isMissed();
         }
+        holders = window.end() > endedIn ? sites.withoutReturnedProducers(holders) : holders;
         clearedIn = window.end() == clearedIn ? NONE : clearedIn;
     }
 
-    void onUnlisted(AnswerCoverageCheck window, long time) {
+    void onUnlisted(RowCoverage sites, long time) {
+        AnswerCoverageCheck window = sites.window();
+        if (window.end() >= lastTrueIn) {
+            holders = sites.withoutReturnedProducers(holders);
+            noteMissing(sites);
+        }
         if (window.hidesRows()) {
             runs.onDoubt(window.end());
         } else {
             runs.onAbsent(window.end(), time);
         }
         if (needsProof()) {
-            clearedIn = window.provesAbsenceAt(sites) ? Math.max(clearedIn, window.end()) : clearedIn;
+            clearedIn = sites.provesAbsenceFor(holders) ? Math.max(clearedIn, window.end()) : clearedIn;
         } else if (window.end() == listedIn || (window.end() > listedIn && window.isSettled())) {
             listedIn = NONE;
         }
@@ -182,11 +197,23 @@ final class GroupAlert {
 
     Alert snapshot() {
         Alert.State state = isFiring() ? Alert.State.FIRING : isInDoubt ? Alert.State.UNDECIDED : Alert.State.PENDING;
-        return new Alert(labels, state, values, since, isFiring() ? firedIn : lastTrueIn, sites);
+        SortedMap<String, String> annotations = values;
+        if (!rule.settings().annotations().isEmpty()) {
+            annotations = new TreeMap<>(values);
+            annotations.putAll(rule.settings().annotations());
+        }
+        return new Alert(labels, state, annotations, since, isFiring() ? firedIn : lastTrueIn, holders.sites());
     }
 
     StoredRuleState.Entry toStored(List<String> group) {
-        return new StoredRuleState.Entry(group, sites, since, lastTrueIn, isFiring(), values);
+        return new StoredRuleState.Entry(group, holders, since, lastTrueIn, isFiring(), values);
+    }
+
+    private void noteMissing(RowCoverage sites) {
+        if (rule.settings().tolerateMissing() > 0 && !sites.missing().isEmpty()) {
+            values = new TreeMap<>(values);
+            values.put(MISSING_SITES, String.join(", ", sites.missing()));
+        }
     }
 
     private boolean isFiring() {

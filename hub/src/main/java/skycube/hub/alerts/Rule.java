@@ -3,6 +3,7 @@ package skycube.hub.alerts;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import skycube.cube.Column;
 import skycube.cube.WindowSeries;
 import skycube.wire.AlertRule;
 
@@ -14,6 +15,17 @@ import skycube.wire.AlertRule;
  */
 record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
     private static final String ROW_NUMBER = "row";
+
+    /** The place of a group column that gives the row's site or region, or -1. */
+    int placeOf(Column.Location location) {
+        List<String> names = shape.groupColumns();
+        for (int place = 0; place < names.size(); place++) {
+            if (shape.locations().get(names.get(place)) == location) {
+                return place;
+            }
+        }
+        return -1;
+    }
 
     /** @param group the texts of the group columns, and then the row's number if {@linkplain AlertRowScan it has one} */
     SortedMap<String, String> labelsOf(List<String> group) {

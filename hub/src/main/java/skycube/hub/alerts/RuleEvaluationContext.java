@@ -1,6 +1,5 @@
 package skycube.hub.alerts;
 
-import java.util.Map;
 import skycube.cube.Span;
 
 /**
@@ -8,34 +7,28 @@ import skycube.cube.Span;
  *
  * @param returnedAt when this hub last came back from being down or cut off
  * @param twinPresentSince since when the other hub has judged the rules; the greatest long if that is not known
- * @param heardAt by site, when it was last heard, if it has been
  * @param isCopy whether the answer is a final that was copied from the other hub
  * @param isJudgedByTwin whether the other hub has said that it has judged all that the answer covers
  */
 record RuleEvaluationContext(
-        long time,
-        long returnedAt,
-        long twinPresentSince,
-        Map<String, Long> heardAt,
-        boolean isCopy,
-        boolean isJudgedByTwin) {
+        long time, long returnedAt, long twinPresentSince, FleetFacts fleet, boolean isCopy, boolean isJudgedByTwin) {
     /** A hub that has been back for this long has paged for what it found, and has ended no page yet. */
     private static final long TWIN_CATCH_UP_MILLIS = 10_000;
 
     RuleEvaluationContext later(long millis) {
-        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, heardAt, isCopy, isJudgedByTwin);
+        return new RuleEvaluationContext(time + millis, returnedAt, twinPresentSince, fleet, isCopy, isJudgedByTwin);
     }
 
     RuleEvaluationContext withTwinPresentSince(long since) {
-        return new RuleEvaluationContext(time, returnedAt, since, heardAt, isCopy, isJudgedByTwin);
+        return new RuleEvaluationContext(time, returnedAt, since, fleet, isCopy, isJudgedByTwin);
     }
 
     RuleEvaluationContext ofCopiedFinal() {
-        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, true, isJudgedByTwin);
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, fleet, true, isJudgedByTwin);
     }
 
     RuleEvaluationContext ofAnswerJudgedByTwin() {
-        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, heardAt, isCopy, true);
+        return new RuleEvaluationContext(time, returnedAt, twinPresentSince, fleet, isCopy, true);
     }
 
     /** Whether the other hub has had the time to page for all that was true before this one's return. */

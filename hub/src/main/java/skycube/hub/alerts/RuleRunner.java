@@ -273,7 +273,9 @@ final class RuleRunner {
         } else {
             // What holds an alert is on disk before anybody hears of it, so no crash lets an older window resolve it.
             savedFingerprint = stored.fingerprint();
-            parts.store().saveRule(owner, stored.toBytes(), parts.outbox(), () -> publish(current));
+            parts.store()
+                    .saveRule(
+                            owner, stored.toBytes(hub.fleet().storesSilence()), parts.outbox(), () -> publish(current));
         }
     }
 
@@ -285,7 +287,7 @@ final class RuleRunner {
 
     private void judge(Answer answer, RuleState current, RuleEvaluationContext hub) {
         long window = answer.window().start();
-        var coverage = new AnswerCoverageCheck(answer, hub, query.windows().slide());
+        var coverage = new AnswerCoverageCheck(answer, current.rule(), hub);
         Set<String> sites = coverage.sitesWithRecords();
         Predicate<JudgedWindows> isCovered = judged -> judged.covers(window, sites);
         boolean isJudgedByTwin = isCovered.test(twinJudged());
@@ -308,7 +310,7 @@ final class RuleRunner {
     }
 
     private void publish(RuleState current) {
-        var alerts = new RuleAlerts(name, current.alerts(), current.more());
+        var alerts = new RuleAlerts(name, current.alerts(), current.more(), current.waitingFor());
         parts.index().put(owner, alerts, current.size(), Math.min(current.nextFiring(), nextDueAt()));
         parts.outbox()
                 .setAlerts(

@@ -1,9 +1,11 @@
 package skycube.hub.alerts;
 
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.model.Answer;
@@ -21,7 +23,12 @@ final class RuleState {
     /** By the end of each window since the newest that is settled, how many of its true rows have no alert. */
     private final TreeMap<Long, Integer> leftOut = new TreeMap<>();
 
+    private final SilentProducerHistory silence = new SilentProducerHistory();
     private final ResolvedGroups resolved;
+    /** The end of the newest window that it has been given, and the sites that this one waits for. */
+    private long newestWindow = Long.MIN_VALUE;
+
+    private List<String> waitingFor = List.of();
     private long newestSettled = Long.MIN_VALUE;
     private long newestFinal = Long.MIN_VALUE;
     private long returnedAt = Long.MIN_VALUE;
@@ -51,20 +58,65 @@ final class RuleState {
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. For want of room it loses no true one, but for a group's second or later row. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
-        var coverageCheck = new AnswerCoverageCheck(answer, hub, rule.windows().slide());
-        // Each window begins without records, and a share such as ok / greatest(count(*), 1) is 0 then.
-        boolean isTrueOfNothing = answer.rows().count() > 0
-                && answer.sitesWithoutRecords().size() == answer.sites().size();
-        if ((rule.shape().hasUpperLimit() || isTrueOfNothing) && !coverageCheck.isCompleteEverywhere()) {
-            return;
+        var coverageCheck = new AnswerCoverageCheck(answer, rule, hub);
+        if (!coverageCheck.needsCompleteWindow()) {
+            judgeRows(answer, coverageCheck, _ -> true, hub, room);
+        } else if (coverageCheck.hasEnded()
+                && (answer.isFinal() || coverageCheck.ofAllRows().stream().anyMatch(RowCoverage::isComplete))) {
+            judgeRows(answer, coverageCheck, group -> coverageCheck.of(group).isComplete(), hub, room);
         }
+        silence.add(answer);
+        if (coverageCheck.end() >= newestWindow) {
+            newestWindow = coverageCheck.end();
+            boolean mayWait =
+                    !answer.missing().isEmpty() || answer.sites().stream().anyMatch(silence::isWaiting);
+            waitingFor = mayWait ? awaitedSites(coverageCheck) : List.of();
+        }
+    }
+
+    Rule rule() {
+        return rule;
+    }
+
+    /** See {@link RuleAlerts#waitingFor}. */
+    List<String> waitingFor() {
+        return waitingFor;
+    }
+
+    /** A rule that is judged at once waits only for the sites that hold its firing alerts. */
+    private List<String> awaitedSites(AnswerCoverageCheck window) {
+        var sites = new TreeSet<String>();
+        if (rule.shape().hasUpperLimit()) {
+            window.ofAllRows().forEach(row -> row.awaited(silence).forEach(sites::add));
+        } else {
+            var awaited = new IdentityHashMap<RowCoverage, List<String>>();
+            alerts.forEach((group, alert) ->
+                    awaited
+                            .computeIfAbsent(
+                                    window.of(group),
+                                    row -> row.awaited(silence).toList())
+                            .stream()
+                            .filter(site -> alert.isHeldBy(site, window))
+                            .forEach(sites::add));
+        }
+        return List.copyOf(sites);
+    }
+
+    private void judgeRows(
+            Answer answer,
+            AnswerCoverageCheck coverageCheck,
+            Predicate<List<String>> isJudged,
+            RuleEvaluationContext hub,
+            int room) {
         boolean mayRaise = !coverageCheck.isMissed() || coverageCheck.end() >= newestFinal;
         var rows = new AlertRowScan(
                 answer,
                 rule.shape().groupColumns(),
                 alerts.keySet(),
-                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()));
-        alerts.entrySet().removeIf(alert -> !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
+                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()) && isJudged.test(group));
+        alerts.entrySet()
+                .removeIf(alert -> isJudged.test(alert.getKey())
+                        && !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
         int sure = rows.sureNewcomers().size() + rows.numberedNewcomers().size();
         makeRoom(sure + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);
@@ -112,10 +164,10 @@ final class RuleState {
             AnswerCoverageCheck coverageCheck,
             RuleEvaluationContext hub) {
         if (!(rows.of(group) instanceof Sighting row)) {
-            alert.onUnlisted(coverageCheck, hub.time());
+            alert.onUnlisted(coverageCheck.of(group), hub.time());
         } else if (alert.isContinuedBy(coverageCheck.end()) || resolved.mayRaise(group, coverageCheck.end())) {
             // This alert may follow a resolved one, which an older window must not revive through it.
-            alert.onListed(row, coverageCheck, hub.time());
+            alert.onListed(row, coverageCheck.of(group), silence, hub.time());
         }
         alert.settle(coverageCheck, hub.time(), window -> resolved.add(group, window));
         return alert.isWorthKeeping();
@@ -140,7 +192,7 @@ final class RuleState {
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
                 var alert = new GroupAlert(rule, newcomer.getKey(), hub.time());
-                alert.onListed(newcomer.getValue(), coverageCheck, hub.time());
+                alert.onListed(newcomer.getValue(), coverageCheck.of(newcomer.getKey()), silence, hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {
                 refused++;

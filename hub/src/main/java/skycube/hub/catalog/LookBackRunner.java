@@ -35,8 +35,15 @@ public final class LookBackRunner {
         this.polledAt = polledAt;
     }
 
+    /** @param waitsForMissing whether it waits even for the sites that have long been unreachable */
     public CompletableFuture<AnswerReply> ask(
-            String sql, Span span, String owner, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
+            String sql,
+            Span span,
+            String owner,
+            long timeoutMillis,
+            boolean waitsForMissing,
+            BooleanSupplier isAbandoned,
+            Now now) {
         boolean listsRecords = Plan.compile(links.sites().fleet().schema(), sql).listsRecords();
         var question = new QueryDefinition(
                 writer.nextId(),
@@ -53,8 +60,7 @@ public final class LookBackRunner {
         }
         return writer.await(
                         () -> answers.reader().isOver(question)
-                                || (listsRecords && hasOpenLines(question))
-                                || lacksOnlyRefusingSites(question)
+                                || hasAllThatIsAwaited(question, listsRecords, waitsForMissing)
                                 || isAbandoned.getAsBoolean(),
                         now.elapsed() + timeoutMillis)
                 .thenCompose(_ -> answers.reader().read(question, span.start(), null, polledAt.get()))
@@ -99,24 +105,28 @@ public final class LookBackRunner {
                         question.windows().window(question.windows().first()));
     }
 
-    /** Whether all the sites have answered that do not find the question too costly. */
-    private boolean lacksOnlyRefusingSites(QueryDefinition question) {
+    /**
+     * Whether an answer that is not final lacks only sites that find the question too costly, or are not waited for. Log lines need no seal,
+     * and waiting for one would only have them sent again.
+     */
+    private boolean hasAllThatIsAwaited(QueryDefinition question, boolean listsRecords, boolean waitsForMissing) {
+        if (!(answers.reader().openAnswer(question).orElse(null) instanceof Answer answer) || !answer.exact()) {
+            return false;
+        }
+        Set<String> missing = Set.copyOf(answer.missing());
+        boolean hasOpenSite =
+                answer.sites().stream().anyMatch(site -> !site.complete() && !missing.contains(site.site()));
+        if (hasOpenSite ? !listsRecords : missing.isEmpty()) {
+            return false;
+        }
         Set<String> refusing = sitesThatRefuse(question);
-        return !refusing.isEmpty()
-                && answers.reader()
-                        .openAnswer(question)
-                        .filter(answer -> !answer.missing().isEmpty() && refusing.containsAll(answer.missing()))
-                        .filter(answer ->
-                                answer.exact() && answer.sites().stream().allMatch(Answer.Coverage::complete))
-                        .isPresent();
+        return missing.stream().allMatch(site -> refusing.contains(site) || (!waitsForMissing && isUnreachable(site)));
     }
 
-    /** Whether every site has sent its log lines, and one has done so without waiting for its seal. Waiting longer would only have them sent again. */
-    private boolean hasOpenLines(QueryDefinition question) {
-        return answers.reader()
-                .openAnswer(question)
-                .filter(answer -> answer.exact() && answer.missing().isEmpty())
-                .filter(answer -> answer.sites().stream().anyMatch(site -> !site.complete()))
-                .isPresent();
+    private boolean isUnreachable(String site) {
+        return links.sites()
+                .find(site)
+                .filter(known -> known.isReachable(polledAt.get()))
+                .isEmpty();
     }
 }

@@ -27,6 +27,7 @@ public final class LinkComponents implements LinkState {
     private final TailRoutes tails;
     private final LogWitnessCoordinator witnesses;
     private final LastHeardStore lastHeard;
+    private final SiteRateTable siteRates;
 
     public LinkComponents(HubDependencies parts, WindowStore windowStore, WorkerPool workerPool, Now start) {
         codec = parts.codec();
@@ -43,7 +44,9 @@ public final class LinkComponents implements LinkState {
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
         flowController =
                 new FlowController(parts.capacity(), intake.pace(), windowStore.synced(), sites, connections, catalogs);
-        router = new MessageRouter(parts, sites, connections, catalogs, membership, intake, voters, syncs, admission);
+        siteRates = new SiteRateTable(parts.store(), start);
+        router = new MessageRouter(
+                parts, sites, connections, catalogs, membership, intake, voters, syncs, admission, siteRates);
         lastHeard = new LastHeardStore(parts.store());
     }
 
@@ -91,6 +94,10 @@ public final class LinkComponents implements LinkState {
     @Override
     public LogWitnessCoordinator witnesses() {
         return witnesses;
+    }
+
+    public SiteRateTable siteRates() {
+        return siteRates;
     }
 
     public FrameIntake intake() {
@@ -156,6 +163,7 @@ public final class LinkComponents implements LinkState {
         peer().poll(catalog, now);
         noteContacts(now);
         lastHeard.save(sites.active(), now);
+        siteRates.poll(sites.fleet(), peer().session(), now);
         membership.poll(now);
         witnesses.poll(now);
         syncs.poll(now);

@@ -15,6 +15,7 @@ import skycube.wire.Connection;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.FleetMessage;
+import skycube.wire.FlowMessage;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LogThrottle;
@@ -47,6 +48,7 @@ final class MessageRouter {
     private final VoterLinks voters;
     private final CatalogSyncs syncs;
     private final SiteAdmission admission;
+    private final SiteRateTable siteRates;
     private final LogThrottle hangUps = new LogThrottle();
 
     MessageRouter(
@@ -58,7 +60,9 @@ final class MessageRouter {
             FrameIntake intake,
             VoterLinks voters,
             CatalogSyncs syncs,
-            SiteAdmission admission) {
+            SiteAdmission admission,
+            SiteRateTable siteRates) {
+        this.siteRates = siteRates;
         this.admission = admission;
         this.parts = parts;
         this.sites = sites;
@@ -160,6 +164,7 @@ final class MessageRouter {
             SiteSession from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
             case FleetMessage.FleetWanted _ -> from.session().send(fleetIn(catalog), now);
+            case FlowMessage.RecordRate rate -> siteRates.onReport(from.site(), rate, now);
             case EncodedFrame frame -> onFrame(from, frame, now);
             case FrameMessage.RenewalOffer(var chain) ->
                 sites.find(from.site()).ifPresent(site -> intake.renewals().onOffer(site, chain, now));
@@ -202,6 +207,7 @@ final class MessageRouter {
             Message message, long arrivedAt, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
             case PeerMessage.PresentSince since -> peer.uptimeExchange().onMessage(since);
+            case PeerMessage.SiteRates rates -> siteRates.merge(rates, now);
             case PeerMessage.WindowsJudged judged ->
                 peer.uptimeExchange().judgedWindows().onMessage(judged);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);

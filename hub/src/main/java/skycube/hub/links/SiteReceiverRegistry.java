@@ -147,7 +147,7 @@ public final class SiteReceiverRegistry {
     }
 
     /** Empty if the present version of the fleet lacks that site. */
-    Optional<SiteReceiver> find(String site) {
+    public Optional<SiteReceiver> find(String site) {
         return Optional.ofNullable(all.get(site));
     }
 

@@ -3,6 +3,7 @@ package skycube.hub.model;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.sql.Row;
@@ -61,6 +62,13 @@ public record Answer(
                 rollups,
                 Map.of(),
                 List.of());
+    }
+
+    /** The sites that it is about, whether they are covered or missing. */
+    public List<String> siteNames() {
+        return Stream.concat(sites.stream().map(Coverage::site), missing.stream())
+                .distinct()
+                .toList();
     }
 
     public Answer withMissingBecause(Map<String, MissingReason> reasons) {

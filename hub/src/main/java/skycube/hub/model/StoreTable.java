@@ -43,6 +43,7 @@ public enum StoreTable {
     // What the hub has heard of the sites and of the other hub.
     CLUSTER_TIME('C'),
     LAST_HEARD('H'),
+    SITE_RATES('%'),
     KEPT_FIELDS('+'),
     PEER_LOGS('o'),
     PEER_POSITIONS('O'),

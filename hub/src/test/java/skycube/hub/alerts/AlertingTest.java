@@ -20,10 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
+import skycube.hub.answers.policy.MadeUpKnowledge;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.SiteShares;
 import skycube.wire.AlertRule;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
@@ -327,7 +330,17 @@ class AlertingTest implements AnswerFeed {
 
     @Override
     public Shape shapeOf(QueryDefinition query) {
-        return new Shape(List.of("domain"), false);
+        return new Shape(List.of("domain"), false, Map.of());
+    }
+
+    @Override
+    public Fleet fleet() {
+        return MadeUpKnowledge.FLEET;
+    }
+
+    @Override
+    public SiteShares shares() {
+        return SiteShares.UNKNOWN;
     }
 
     @Override

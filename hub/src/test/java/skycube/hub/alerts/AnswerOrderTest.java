@@ -54,7 +54,7 @@ class AnswerOrderTest {
     }
 
     private static Set<Alert.State> judge(RuleState state, MadeUpAnswer answer) {
-        var hub = new RuleEvaluationContext((WINDOWS + 2) * WINDOW_MILLIS, 0, 0, Map.of(), false, false);
+        var hub = new RuleEvaluationContext((WINDOWS + 2) * WINDOW_MILLIS, 0, 0, FleetFacts.NONE, false, false);
         state.judge(answer.build(), hub, RuleState.MAX_ALERTS);
         return state.alerts().stream().map(Alert::state).collect(Collectors.toSet());
     }
@@ -64,7 +64,7 @@ class AnswerOrderTest {
         return new Rule(
                 "errors",
                 settings,
-                new AnswerFeed.Shape(List.of("domain"), false),
+                new AnswerFeed.Shape(List.of("domain"), false, Map.of()),
                 new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS, 0),
                 0);
     }

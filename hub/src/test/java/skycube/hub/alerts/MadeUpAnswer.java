@@ -77,6 +77,11 @@ final class MadeUpAnswer {
         return this;
     }
 
+    MadeUpAnswer silentProducersAt(String name, int count, boolean isComplete) {
+        sites.replaceAll(site -> site.site().equals(name) ? coverage(name, isComplete, count) : site);
+        return this;
+    }
+
     MadeUpAnswer withUnlistedRows() {
         hasUnlisted = true;
         return this;

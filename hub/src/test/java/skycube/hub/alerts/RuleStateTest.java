@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.WindowSeries;
+import skycube.hub.model.SiteShares;
 import skycube.wire.AlertRule;
 
 /** Window number N runs from second 10 N. */
@@ -354,7 +355,7 @@ class RuleStateTest {
         judge(23, window(1).complete("a").with("x"));
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes(true))));
 
         judge(40, window(0).complete("a").missing("b").with("gone"));
         judge(43, window(3).complete("a").missing("b"));
@@ -380,7 +381,7 @@ class RuleStateTest {
         assertThat(numberedAlerts()).containsExactly("x FIRING", "y FIRING", "x2 FIRING", "x3 UNDECIDED");
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes(false))));
         judge(23, window(1).asFinal().maybe("x").with("x"));
         assertThat(numberedAlerts()).containsExactly("x FIRING", "x2 FIRING");
 
@@ -441,7 +442,13 @@ class RuleStateTest {
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
                 answer.build(),
-                new RuleEvaluationContext(1_000L * second, returnedAt, twinPresentSince, heardAt, false, false),
+                new RuleEvaluationContext(
+                        1_000L * second,
+                        returnedAt,
+                        twinPresentSince,
+                        new FleetFacts(Map.of(), heardAt, SiteShares.UNKNOWN, true),
+                        false,
+                        false),
                 RuleState.MAX_ALERTS);
     }
 
@@ -456,7 +463,7 @@ class RuleStateTest {
         return new Rule(
                 "errors",
                 settings,
-                new AnswerFeed.Shape(List.of("domain"), hasUpperLimit),
+                new AnswerFeed.Shape(List.of("domain"), hasUpperLimit, Map.of()),
                 new WindowSeries(MadeUpAnswer.WINDOW_MILLIS, MadeUpAnswer.WINDOW_MILLIS, 0),
                 0);
     }

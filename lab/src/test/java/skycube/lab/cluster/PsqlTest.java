@@ -84,7 +84,22 @@ class PsqlTest {
                             notice -> assertThat(notice).contains("NOTICE", "s1"),
                             line -> assertThat(line).isEqualTo("/s0/0"),
                             line -> assertThat(line).isEqualTo("/s0/1"));
+            requireDashboardWithoutS1(start);
         }
+    }
+
+    private void requireDashboardWithoutS1(long start) throws Exception {
+        Wait.until(
+                "s1 to be missing",
+                Duration.ofMinutes(1),
+                () -> ask("SELECT s.name /* é system.sites */ FROM \"system\".sites s WHERE missing")
+                        .equals(List.of("s1")));
+        assertThat(ask(dashboard(start).getLast())).containsExactly("s0");
+        var lines = new ArrayList<String>();
+        for (String statement : dashboard(start)) {
+            lines.addAll(ask(statement.replace("'s0','s1'", "'s0'")));
+        }
+        assertThat(lines).noneMatch(line -> line.contains("ERROR")).anyMatch(line -> line.startsWith("s1|"));
     }
 
     /** The statements of the dashboard that is shipped, with its macros and variables spelled out as Grafana's data source does. */

@@ -19,11 +19,13 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.SiteShares;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.sql.Row;
 import skycube.sql.Rows;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** Runs the real {@link Alerting} beside a simulated hub, on its disk and its clock. It dies and pauses with the hub. */
@@ -205,6 +207,16 @@ final class AlertingHub {
         @Override
         public HubStatus status(Now now) {
             return real.status(now);
+        }
+
+        @Override
+        public Fleet fleet() {
+            return real.fleet();
+        }
+
+        @Override
+        public SiteShares shares() {
+            return real.shares();
         }
 
         @Override

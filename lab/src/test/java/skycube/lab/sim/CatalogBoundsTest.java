@@ -67,6 +67,7 @@ class CatalogBoundsTest {
                                         pastSpan(),
                                         owners.get(number),
                                         5_000,
+                                        true,
                                         () -> false,
                                         now(EAST))
                                 .isDone()))

@@ -195,10 +195,11 @@ final class Normalizer {
                 name,
                 _ -> catalog.find(name)
                         .filter(_ -> isPlain && !isOwn)
-                        .orElseThrow(() -> new UnsupportedQueryException(
-                                table,
-                                "there is no table " + name + ". A query reads " + schema.table()
-                                        + " and lookups; a one-time question at a hub also reads answers.NAME")));
+                        .orElseThrow(
+                                () -> new UnsupportedQueryException(
+                                        table,
+                                        "there is no table " + name + ". A query reads " + schema.table()
+                                                + " and lookups; a one-time question at a hub also reads answers.NAME and system.sites")));
         return table;
     }
 

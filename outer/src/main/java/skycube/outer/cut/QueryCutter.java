@@ -105,9 +105,16 @@ public final class QueryCutter {
     public static RecordConditions conditionsOf(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, long now) {
         var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.of(now));
-        JsonNode query = cutter.prepare(sql);
+        String text = SystemSchema.respelled(cutter.syntax, sql);
+        JsonNode query = cutter.prepare(text);
         return new RecordConditionsFinder(cutter.syntax, cutter.columns, cutter.analyzer)
-                .find(query, cutter.describe(sql));
+                .find(query, cutter.describe(text));
+    }
+
+    /** @param sql a standing query that can be cut */
+    public static RowLocations locationsOf(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
+        return RowLocations.of(cutter.prepare(sql), cutter.describe(sql), new ColumnLineage(cutter.syntax));
     }
 
     /** Returns the query's normalized tree, and declares its tables. */
@@ -123,8 +130,9 @@ public final class QueryCutter {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            JsonNode query = prepare(sql);
-            List<String> names = describe(sql);
+            String text = SystemSchema.respelled(syntax, sql);
+            JsonNode query = prepare(text);
+            List<String> names = describe(text);
             CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
             return new Result(
                     cut,

@@ -4,6 +4,7 @@ import java.util.List;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.RowLocations;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
 
@@ -24,6 +25,13 @@ public record CompiledQuery(QueryDefinition definition, CutQuery cut, List<Plan>
                 query.cut()
                         .map(cut -> Digest.of(cut.parts() + cut.description() + cut.lookups()))
                         .orElse(0L));
+    }
+
+    /** As far as that can be told without a child. */
+    public RowLocations locations() {
+        return cut.hasOuter()
+                ? RowLocations.UNKNOWN
+                : RowLocations.of(plans.getFirst()).named(plans.getFirst().outputs(), cut.names());
     }
 
     /** Whether more records can make a row vanish, by raising a count or a sum over a limit. */

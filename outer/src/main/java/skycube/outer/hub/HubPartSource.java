@@ -6,6 +6,7 @@ import skycube.cube.Span;
 import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.outer.OneTimeQuestion;
 import skycube.outer.PartAnswerSource;
 import skycube.outer.UnansweredException;
 import skycube.sql.Plan;
@@ -18,20 +19,22 @@ public final class HubPartSource implements PartAnswerSource {
     private final HubThreadCaller hub;
     private final SharedCapacity places;
     private final String owner;
+    private final boolean waitsForMissing;
 
     public HubPartSource(HubThreadCaller hub) {
-        this(hub, new SharedCapacity(MAX_QUESTIONS), "");
+        this(hub, new SharedCapacity(MAX_QUESTIONS), "", false);
     }
 
-    private HubPartSource(HubThreadCaller hub, SharedCapacity places, String owner) {
+    private HubPartSource(HubThreadCaller hub, SharedCapacity places, String owner, boolean waitsForMissing) {
         this.hub = hub;
         this.places = places;
         this.owner = owner;
+        this.waitsForMissing = waitsForMissing;
     }
 
-    /** The same for the questions of one token's owner. */
-    public HubPartSource shareOf(String asker) {
-        return new HubPartSource(hub, places, asker);
+    /** The same for the questions of one token's owner. See {@link OneTimeQuestion#waitsForMissing}. */
+    public HubPartSource shareOf(String asker, boolean waitsForMissingSites) {
+        return new HubPartSource(hub, places, asker, waitsForMissingSites);
     }
 
     @Override
@@ -50,7 +53,8 @@ public final class HubPartSource implements PartAnswerSource {
             List<AnswerReply> parts = hub.await(
                     timeoutMillis,
                     (it, now) -> HubThreadCaller.all(plans.stream()
-                            .map(plan -> it.lookBack(plan.sql(), span, owner, timeoutMillis, isAbandoned, now))
+                            .map(plan -> it.lookBack(
+                                    plan.sql(), span, owner, timeoutMillis, waitsForMissing, isAbandoned, now))
                             .toList()));
             return parts.stream().map(UnansweredException::require).toList();
         } finally {

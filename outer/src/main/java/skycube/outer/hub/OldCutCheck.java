@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
@@ -20,7 +21,9 @@ import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.FormsMisreadByRelease02;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.RowLocations;
 import skycube.outer.cut.TableCatalog;
+import skycube.outer.tree.UnsupportedQueryException;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
@@ -100,6 +103,24 @@ final class OldCutCheck {
         return stored.hasUpperLimit();
     }
 
+    /** No stored cut says it. If no child is free to tell, the rule goes by all its sites. */
+    RowLocations locationsOf(CompiledQuery stored) {
+        QueryDefinition query = stored.definition();
+        if (query.hasOuterSql()
+                && stored.plans().stream()
+                        .flatMap(plan -> plan.groupBy().stream())
+                        .anyMatch(Column.Location.class::isInstance)) {
+            try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+                return QueryCutter.locationsOf(session, schema.get(), lookupsOf(query), query.sql());
+            } catch (SqlException | UnsupportedQueryException | DuckDbException | UnansweredException e) {
+                LOG.warn("Each row of the rule {} waits for all its sites: {}", query.name(), e.getMessage());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+        return stored.locations();
+    }
+
     private static boolean isOfRelease02(QueryDefinition query) {
         return query.cut()
                 .filter(cut -> CutQueryCodec.versionOf(cut) == CutQueryCodec.VERSION_OF_RELEASE_0_2)
@@ -137,13 +158,16 @@ final class OldCutCheck {
     }
 
     private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {
+        return QueryCutter.standing(session, schema.get(), lookupsOf(query), query.sql(), _ -> true)
+                .cut();
+    }
+
+    private TableCatalog lookupsOf(QueryDefinition query) {
         List<Long> uploads = query.cut().orElseThrow().lookups();
         CutQuery stored = CutQueryCodec.load(query.cut().orElseThrow());
-        TableCatalog catalog = name -> Optional.of(stored.tables().indexOf(name))
+        return name -> Optional.of(stored.tables().indexOf(name))
                 .filter(place -> place >= 0)
                 .map(uploads::get)
                 .map(lookups::upload);
-        return QueryCutter.standing(session, schema.get(), catalog, query.sql(), _ -> true)
-                .cut();
     }
 }

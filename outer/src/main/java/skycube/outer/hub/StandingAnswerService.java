@@ -28,6 +28,7 @@ import skycube.outer.SiteDialectCheck;
 import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.RowLocations;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.sql.ConditionBudget;
@@ -161,6 +162,11 @@ public final class StandingAnswerService {
     /** It may wait for a child. */
     public boolean hasUpperLimit(QueryDefinition query) {
         return oldCuts.hasUpperLimit(compile(query));
+    }
+
+    /** It may wait for a child. */
+    public RowLocations locationsOf(QueryDefinition query) {
+        return oldCuts.locationsOf(compile(query));
     }
 
     /**

@@ -26,6 +26,7 @@ import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.FlowControl;
@@ -47,6 +48,9 @@ import skycube.wire.TailMessage;
 public final class Uplink implements Endpoint {
     /** The {@link Parts#clock} of a simulation. */
     public static final LongSupplier WORK_TAKES_NO_TIME = () -> 0;
+
+    /** The hubs must know a site's share of the records within a minute. */
+    private static final long RECORD_RATE_MILLIS = 20_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
 
@@ -133,6 +137,9 @@ public final class Uplink implements Endpoint {
     /** It ends with this node's own epoch while the node leads, and holds every position that is reported. */
     private LogHistory history = LogHistory.EMPTY;
 
+    private long recordRateSentAt = Now.LONG_AGO;
+    private long recordRatesSent;
+
     private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
     private volatile OldestNeededTimes needs = OldestNeededTimes.UNKNOWN;
     private volatile boolean knowsAllQueries;
@@ -216,6 +223,21 @@ public final class Uplink implements Endpoint {
         }
         chains.renew(leading.getAsLong(), now);
         sendOrAbandonChain(now);
+        sendRecordRate(catalog, now);
+    }
+
+    /** One hub is told, which tells the other. They take turns, since they may not reach each other. */
+    private void sendRecordRate(Catalog catalog, Now now) {
+        if (now.since(recordRateSentAt) < RECORD_RATE_MILLIS
+                || catalog.fleet().filter(Feature.SITE_RATES::isOnIn).isEmpty()) {
+            return;
+        }
+        List<HubConnection> open =
+                hubConnections.stream().filter(HubConnection::isUp).toList();
+        if (!open.isEmpty() && parts.cube().recordRate(now.wall()).orElse(null) instanceof Message rate) {
+            open.get(Math.floorMod(recordRatesSent++, open.size())).send(rate, now);
+            recordRateSentAt = now.elapsed();
+        }
     }
 
     private void redial(Now now) {

@@ -32,6 +32,7 @@ import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
 import skycube.site.SilentProducers;
 import skycube.site.SiteLog;
+import skycube.wire.FlowMessage;
 
 /**
  * A node's {@link Cube}, fed by its log. Followers keep it too, mostly by copying the leader's panes, so that any node
@@ -113,6 +114,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private volatile Runnable onLoaded = () -> {};
     private volatile long logPosition;
     private volatile long memoryBytes;
+    private final RecordRateMeter recordRate = new RecordRateMeter();
     private volatile SilentProducers silence = SilentProducers.NONE;
     private volatile StandingQueryViews kept = StandingQueryViews.NONE;
     private volatile Optional<PaneCopySource> leader = Optional.empty();
@@ -166,6 +168,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     @Override
     public void onReset(long position, long sealedBefore) {
         logPosition = position;
+        recordRate.reset();
         panes.noteReturn(sealedBefore);
         var open = new TreeMap<Long, InMemorySlice>();
         for (long slice : parts.records.get().slices(new Span(sealedBefore, Aggregator.ALL_TIME.end()))) {
@@ -193,6 +196,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     public void onBatch(PositionedBatch batch) {
         logPosition = batch.position();
         long slice = batch.batch().size() == 0 ? latestSlice : Span.sliceOf(batch.time(0));
+        recordRate.onBatch(slice, batch.batch().size());
         // Nobody waits for a follower's totals, so only a new slice is urgent there.
         eventQueue.put(
                 () -> live.add(batch), 256 + batch.batch().memoryBytes(), leader.isEmpty() || slice != latestSlice);
@@ -202,6 +206,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     @Override
     public void onSeal(long position, long sealedBefore) {
         logPosition = position;
+        recordRate.onSeal(sealedBefore);
         eventQueue.post(() -> live.seal(position, sealedBefore));
     }
 
@@ -213,6 +218,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     @Override
     public SilentProducers silence() {
         return silence;
+    }
+
+    @Override
+    public Optional<FlowMessage.RecordRate> recordRate(long time) {
+        return recordRate.rate(time);
     }
 
     @Override
