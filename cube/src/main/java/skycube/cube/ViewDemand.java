@@ -13,6 +13,8 @@ import java.util.OptionalLong;
  * @param reachMillis a new chain also reports the windows that were sealed up to this long ago, together with the open ones
  * @param partOf the query, if that has several parts. Its answers are exact only if all their views are reported from one cut
  * @param owner of the token that asked, if the view lists records
+ * @param pace how often its open windows are to be reported
+ * @param unwatchedPace the same, should nobody watch the query
  */
 public record ViewDemand(
         long id,
@@ -25,9 +27,14 @@ public record ViewDemand(
         boolean listsAll,
         long reachMillis,
         OptionalLong partOf,
-        String owner) {
+        String owner,
+        ReportPace pace,
+        ReportPace unwatchedPace) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
+
+    /** A window that is no longer than this has at most two reports while it is unwatched, so withholding groups would save nothing. */
+    private static final long SHORT_WINDOW_MILLIS = 10_000;
 
     public ViewDemand(
             long id,
@@ -38,7 +45,20 @@ public record ViewDemand(
             boolean whole,
             int depth,
             boolean listsAll) {
-        this(id, view, windows, until, refreshMillis, whole, depth, listsAll, 0, OptionalLong.empty(), "");
+        this(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                0,
+                OptionalLong.empty(),
+                "",
+                ReportPace.AT_REFRESH,
+                ReportPace.AT_REFRESH);
     }
 
     /** The same for those panes of its windows. */
@@ -54,7 +74,9 @@ public record ViewDemand(
                 listsAll,
                 windows.length() + JUST_ENDED_MILLIS,
                 partOf,
-                owner);
+                owner,
+                pace,
+                unwatchedPace);
     }
 
     public ViewDemand asPartOf(long query) {
@@ -69,12 +91,63 @@ public record ViewDemand(
                 listsAll,
                 reachMillis,
                 OptionalLong.of(query),
-                owner);
+                owner,
+                pace,
+                unwatchedPace);
     }
 
     public ViewDemand askedBy(String asker) {
         return new ViewDemand(
-                id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, partOf, asker);
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                asker,
+                pace,
+                unwatchedPace);
+    }
+
+    public ViewDemand withUnwatchedPace(ReportPace slower) {
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                owner,
+                pace,
+                slower);
+    }
+
+    /** What is left of it while nobody watches the query. If it is reported less often, small groups wait for the window's end too. */
+    public ViewDemand unwatched() {
+        boolean staysWhole =
+                whole && (unwatchedPace == ReportPace.AT_REFRESH || windows.length() <= SHORT_WINDOW_MILLIS);
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                staysWhole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                owner,
+                unwatchedPace,
+                unwatchedPace);
     }
 
     /** A demand that has no end, under the view's own id. */

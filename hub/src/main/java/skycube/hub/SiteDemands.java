@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.Column;
+import skycube.cube.ReportPace;
 import skycube.cube.SiteLocation;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
@@ -111,8 +112,16 @@ public final class SiteDemands {
         boolean whole =
                 plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
-        var demand =
-                new ViewDemand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
+        var demand = new ViewDemand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll())
+                .withUnwatchedPace(unwatchedPaceOf(definition));
         return SlidingPanePolicy.of(definition, plan).map(demand::byPanes).orElse(demand);
+    }
+
+    /** A one-time question lives only while somebody waits for it. A rule needs no such case, since both hubs follow it. */
+    private static ReportPace unwatchedPaceOf(QueryDefinition definition) {
+        if (definition.isLookBack()) {
+            return ReportPace.AT_REFRESH;
+        }
+        return definition.options().onDemand() ? ReportPace.AT_SEALS : ReportPace.SELDOM;
     }
 }

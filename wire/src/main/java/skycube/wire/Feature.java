@@ -8,6 +8,9 @@ public enum Feature {
     /** The hubs tell each other which windows of each rule they have judged, by {@link PeerMessage.WindowsJudged}. */
     JUDGED_WINDOWS(10),
 
+    /** The hubs tell the sites which views are watched, by {@link FlowMessage.Watched}, and the sites report all others less. */
+    UNWATCHED_VIEWS(10),
+
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
     STORED_PARKED_RANGES(10),
 

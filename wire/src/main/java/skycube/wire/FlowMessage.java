@@ -1,12 +1,15 @@
 package skycube.wire;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 
-/** The messages that tell a site how much a hub can take. {@link FlowMessageFormats} has their bytes. */
+/** The messages that tell a site how much a hub can take, and needs. {@link FlowMessageFormats} has their bytes. */
 public sealed interface FlowMessage extends Message {
     /**
      * A site's records over the span that ends at {@code through}, and is at most an hour long.
@@ -44,4 +47,24 @@ public sealed interface FlowMessage extends Message {
             implements FlowMessage {}
 
     record Full(long view, Span window) {}
+
+    /**
+     * From a hub to its sites and the other hub: a change of the {@link WatchTag}s that are watched. A session begins with none. The
+     * tags are in ascending order.
+     */
+    record Watched(IntList added, IntList removed) implements FlowMessage {
+        public static Watched between(IntSet before, IntSet after) {
+            return new Watched(lacking(before, after), lacking(after, before));
+        }
+
+        public void applyTo(IntSet tags) {
+            removed.forEach(tags::remove);
+            tags.addAll(added);
+        }
+
+        private static IntList lacking(IntSet some, IntSet wanted) {
+            return IntArrayList.toList(
+                    wanted.intStream().filter(tag -> !some.contains(tag)).sorted());
+        }
+    }
 }

@@ -28,7 +28,10 @@ public final class FreshnessBudget {
     /** A hub hangs up on a site that was sending frames, once it has been silent for this long. */
     public static final long SENDER_SILENCE_MILLIS = 7_500;
 
-    /** A view with a slower refresh is reported this often. After that hang-up, it leaves the site 1.5 s to open another way. */
+    /**
+     * A view with a slower refresh, or one that nobody watches, is reported this often. After that hang-up, it leaves the site 1.5 s to
+     * open another way.
+     */
     public static final long SLOWEST_REFRESH_MILLIS = LIMIT_MILLIS - SENDER_SILENCE_MILLIS - 1_500;
 
     /** A window that has news is evaluated at least this often, however costly it is and however many frames wait. */
@@ -39,6 +42,12 @@ public final class FreshnessBudget {
 
     /** How long an answer may wait for replies that would narrow its bounds. */
     public static final long HOLD_MILLIS = 2_000;
+
+    /** A query counts as watched for this long after it was read. */
+    public static final long WATCHED_MILLIS = 120_000;
+
+    /** How long the first reader of an unwatched query waits for the sites. The rest of the promised 2 s is for the hub's own work. */
+    public static final long FIRST_READER_MILLIS = 1_750;
 
     /** A site turns to the other hub when its own has been silent for this long. */
     public static final long HUB_SILENCE_MILLIS = 4_000;

@@ -25,6 +25,7 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlans;
+import skycube.hub.answers.windows.WatchedPlans;
 import skycube.hub.answers.windows.WindowBacklog;
 import skycube.hub.asks.SiteOrders;
 import skycube.hub.claims.ClaimSender;
@@ -66,6 +67,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     private final LargeFinals largeFinals;
     private final WindowTotalsUpkeep upkeep;
     private final SiteObligationsFinder needs;
+    private final WatchedPlans watched;
     private final AnswerReader reader;
     private final HubKnowledgeTracker knowledge;
     private final ClaimSender claims;
@@ -107,7 +109,8 @@ public final class AnswerComponents implements AnswerMessageListener {
         evaluator = new Evaluator(sitesFinder, ledger, orders, workerPool, largeFinals, publisher, lossNotes, budget);
         upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
         needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
-        reader = new AnswerReader(sharedPlans, finals, expiry, links, clock);
+        watched = new WatchedPlans(sharedPlans, links.peer().watchedViews());
+        reader = new AnswerReader(sharedPlans, finals, expiry, links, clock, watched);
         var refinement = new RefinementScheduler(orders, ledger, copies.finals(), copies.totals(), workerPool);
         scheduler = new AnswerScheduler(
                 sharedPlans, ledger, links, clock, expiry, copies.recovery(), knowledge, refinement, budget, evaluator);
@@ -134,6 +137,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         copies.onFleet(next);
 
         sharedPlans.onFleet(next);
+        watched.onFleetChanged();
     }
 
     /** The hub has not run for a while. No open answer is shown until {@link #onCaughtUp}. */
@@ -281,6 +285,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     public void poll(Now now) {
         long time = clock.read(now);
         HubKnowledge hub = knowledge.beginTurn(time, now);
+        watched.poll(now);
         copies.poll(news -> onNews(news, now), now);
         evaluator.act(hub);
         largeFinals.poll(now);

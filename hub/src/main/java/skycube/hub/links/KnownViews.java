@@ -9,4 +9,9 @@ public interface KnownViews {
     Optional<ViewShape> shapeOf(long view);
 
     int queriesOf(long view);
+
+    /** Whether a site may have slowed its reports of that view for want of a reader. */
+    default boolean mayBeUnwatched(long view) {
+        return false;
+    }
 }

@@ -171,6 +171,7 @@ public final class LinkComponents implements LinkState {
         connections.hangUpOnLostSites(now);
         intake.renewals().poll(now);
         flowController.tellSites(catalog, hasWholeCatalog, neededFrom, now);
+        peer().watchedViews().poll(connections, now);
         connections.keepAlive(catalog, now);
     }
 

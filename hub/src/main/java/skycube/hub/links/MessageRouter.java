@@ -210,6 +210,7 @@ final class MessageRouter {
             case PeerMessage.SiteRates rates -> siteRates.merge(rates, now);
             case PeerMessage.WindowsJudged judged ->
                 peer.uptimeExchange().judgedWindows().onMessage(judged);
+            case FlowMessage.Watched change -> peer.watchedViews().onPeerMessage(change, now);
             case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, EncodedFrame frame) -> {
                 peer.onBulk(frame.frame().length, arrivedAt);

@@ -40,6 +40,7 @@ public final class PeerHub {
     private final LinkCongestionController congestion = new LinkCongestionController();
     private final DuplicateHubCheck duplicates = new DuplicateHubCheck();
     private final AlertingUptimeExchange uptimeExchange = new AlertingUptimeExchange();
+    private final WatchedViewsExchange watchedViews = new WatchedViewsExchange();
     private Optional<String> name = Optional.empty();
     private @Nullable Dialing dialing;
     private long leastRoom = LEAST_ROOM_BYTES;
@@ -57,6 +58,7 @@ public final class PeerHub {
     /** A hub that the fleet does not list yet has only its file to say whom to ask. */
     void onFleet(Fleet fleet, Now now) {
         uptimeExchange.onFleet(fleet);
+        watchedViews.onFleet(fleet);
         leastRoom =
                 Math.max(LEAST_ROOM_BYTES, ROOM_BYTES_PER_SITE * fleet.sites().size());
         Optional<String> other = fleet.hub(self).isPresent() ? fleet.otherHub(self) : file.otherHub(self);
@@ -76,6 +78,10 @@ public final class PeerHub {
 
     public AlertingUptimeExchange uptimeExchange() {
         return uptimeExchange;
+    }
+
+    public WatchedViewsExchange watchedViews() {
+        return watchedViews;
     }
 
     public boolean isUp() {
@@ -229,6 +235,7 @@ public final class PeerHub {
         if (next != session) {
             session = next;
             uptimeExchange.onSessionChanged();
+            watchedViews.onPeerSessionChanged();
             sent.abandon();
             sent = new BulkBytesTracker(congestion);
             acknowledger = new BulkBytesAcknowledger();

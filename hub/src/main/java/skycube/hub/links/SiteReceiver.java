@@ -331,8 +331,9 @@ public final class SiteReceiver {
                     batch.stream()
                             .map(Decoded::size)
                             .reduce(FrameApplyCostLimit.Size.NONE, FrameApplyCostLimit.Size::plus));
-            List<WindowStore.Arrival> arrivals =
-                    batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
+            List<WindowStore.Arrival> arrivals = batch.stream()
+                    .map(one -> take(one.of(), one.frame(), views, now))
+                    .toList();
             unacknowledged = batch.stream().map(Decoded::of).toList();
             return arrivals;
         } catch (RuntimeException e) {
@@ -347,10 +348,10 @@ public final class SiteReceiver {
         }
     }
 
-    private WindowStore.Arrival take(Waiting next, Frame frame, Now now) {
+    private WindowStore.Arrival take(Waiting next, Frame frame, KnownViews views, Now now) {
         EncodedFrame encoded = next.encoded();
         recency.onApplied(next);
-        traffic.onFrame(frame, progress(), encoded.frame().length, now);
+        traffic.onFrame(frame, progress(), encoded.frame().length, views, now);
         appliedAt = now.elapsed();
         applied++;
         check.setRefusal(Optional.empty());

@@ -64,13 +64,13 @@ public final class SiteTrafficMeter {
         backlog.onTailBytes(bytes);
     }
 
-    void onFrame(Frame frame, Progress progress, int bytes, Now now) {
+    void onFrame(Frame frame, Progress progress, int bytes, KnownViews views, Now now) {
         meter.add(bytes, now);
         shareOut(frame, bytes, now);
         backlog.onFrame(progress, bytes, now);
         behindAt = progress.backlogKilobytes() > 0 ? now.elapsed() : behindAt;
         var forced = EnumSet.noneOf(Answer.Degradation.class);
-        frame.reports().forEach(report -> noteForced(report, forced));
+        frame.reports().forEach(report -> noteForced(report, views, forced));
         if (!forced.isEmpty()) {
             forced.addAll(degradedBy(now));
             degradations = forced;
@@ -93,8 +93,8 @@ public final class SiteTrafficMeter {
     }
 
     /** Adds what the link has made the site give up. What no answer needs does not count. */
-    private static void noteForced(Report report, Set<Answer.Degradation> forced) {
-        if (report.slowed()) {
+    private static void noteForced(Report report, KnownViews views, Set<Answer.Degradation> forced) {
+        if (report.slowed() && !views.mayBeUnwatched(report.view())) {
             forced.add(Answer.Degradation.TIME);
         }
         for (Status status : report.statuses()) {

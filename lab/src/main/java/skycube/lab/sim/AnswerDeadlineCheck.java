@@ -9,10 +9,12 @@ import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
 /** Checks the promised time limits, for one query at one hub. */
-record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
+record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub, ReaderVisits visits) {
     private static final long FRESH_MILLIS = 15_000;
     private static final long FINAL_MILLIS = 30_000;
     private static final long MISSING_MILLIS = 15_000;
+
+    private static final long FIRST_READER_MILLIS = 2_000;
 
     /** What a fault left undone may still be in the way for this long. */
     private static final long AFTERMATH_MILLIS = 45_000;
@@ -59,6 +61,54 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                                 summary(given))));
     }
 
+    /** Whether a reader that has just come may still be waiting for that window's answer. With nothing wrong, it waits no longer. */
+    boolean isFirstReaderWaiting(Span window, long now) {
+        boolean mayWait = now - visits.arrivedAt() <= FIRST_READER_MILLIS;
+        Promise.FIRST_READERS_ARE_SERVED.require(
+                mayWait || !isFirstReaderOwedAll(window), "%s has no answer after 2 s", watched.describe(window, hub));
+        return mayWait;
+    }
+
+    /** With nothing wrong, a reader that has just come gets within 2 s what one would have had who had been there all the time. */
+    void checkFirstOfVisit(FullyReadAnswer given) {
+        Span window = given.answer().window();
+        if (isFirstReaderWaiting(window, watched.now()) && isFirstReaderOwedAll(window)) {
+            long owedUpTo = visits.arrivedAt() - watched.query().refreshMillis() - SLACK_MILLIS;
+            boolean isFresh = watched.sitesOwing(window, hub)
+                    .allMatch(site -> watched.simulation()
+                            .histories()
+                            .get(site)
+                            .newest(window, owedUpTo)
+                            .filter(batch -> given.through(name(site)) < batch.position())
+                            .isEmpty());
+            boolean isLive = given.answer().exact() || !isOwedAllGroups();
+            Promise.FIRST_READERS_ARE_SERVED.require(
+                    isFresh && isLive && given.answer().missing().isEmpty(),
+                    "the first answer for %s is %s",
+                    watched.describe(window, hub),
+                    summary(given));
+        }
+    }
+
+    private boolean isFirstReaderOwedAll(Span window) {
+        long arrivedAt = visits.arrivedAt();
+        return window.contains(arrivedAt - SLACK_MILLIS)
+                && watched.acknowledgedAt() + FRESH_MILLIS < arrivedAt
+                && excuses().isCalm(window.start() - AFTERMATH_MILLIS, watched.now());
+    }
+
+    private boolean isOwedAllGroups() {
+        return watched.query().question().isPlainListing() && !watched.query().bounded();
+    }
+
+    /** The one exception to the 15 s: a query on demand has just been woken, and names the site that has yet to reply. */
+    private boolean isMissingOnDemand(@Nullable FullyReadAnswer latest, int site, long now) {
+        return watched.query().isOnDemand()
+                && now - visits.arrivedAt() < FRESH_MILLIS
+                && latest != null
+                && latest.answer().missing().contains(name(site));
+    }
+
     static String summary(@Nullable FullyReadAnswer revision) {
         return revision == null
                 ? "no answer"
@@ -75,7 +125,8 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
                     && window.start() + SLACK_MILLIS <= now
                     && excuses().mustReach(site, hub, batch.at(), now)
                     && !(isOfEarlierProcess && watched.awaitsRegions(hub, batch.at(), now))
-                    && !isMissingForVote(latest, site);
+                    && !isMissingForVote(latest, site)
+                    && !isMissingOnDemand(latest, site, now);
             Promise.ANSWERS_ARE_FRESH.require(
                     !owed || (latest != null && latest.through(name(site)) >= batch.position()),
                     "%s saved position %d at %s",
@@ -120,9 +171,7 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub) {
         boolean due = now > Math.max(window.end(), watched.acknowledgedAt()) + FINAL_MILLIS;
         Promise.WINDOWS_ARE_FINAL_SOON.require(
                 !due || (latest != null && latest.answer().isFinal()), "it ended 30 s ago");
-        boolean live = watched.query().question().isPlainListing()
-                && !watched.query().bounded()
-                && now > watched.acknowledgedAt() + FRESH_MILLIS;
+        boolean live = isOwedAllGroups() && now > watched.acknowledgedAt() + FRESH_MILLIS;
         Promise.LISTINGS_ARE_LIVE.require(
                 !live || latest == null || latest.answer().exact(), "nothing is wrong");
     }

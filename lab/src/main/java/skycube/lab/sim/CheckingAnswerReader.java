@@ -1,5 +1,7 @@
 package skycube.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +39,11 @@ final class CheckingAnswerReader {
     /** The windows for which this life of the hub has given any answer. */
     private final Set<Span> answered = new HashSet<>();
 
+    private final ReaderVisits visits;
+
+    /** The windows for which the present visit has had an answer. */
+    private final Set<Span> answeredInVisit = new HashSet<>();
+
     private int disksLost;
     /** The hub's life in which {@link #asked} and {@link #following} hold. */
     private int life = -1;
@@ -49,7 +56,12 @@ final class CheckingAnswerReader {
         this.watched = watched;
         this.number = number;
         this.hub = watched.simulation().world().hubs().get(number);
-        this.deadlines = new AnswerDeadlineCheck(watched, number);
+        this.visits = new ReaderVisits(watched, number);
+        this.deadlines = new AnswerDeadlineCheck(watched, number, visits);
+    }
+
+    boolean isPresent() {
+        return visits.isPresent();
     }
 
     void stop() {
@@ -72,6 +84,15 @@ final class CheckingAnswerReader {
 
     void act() {
         noticeRestart();
+        if (visits.advance(hub.serving()
+                .flatMap(it -> it.definition(watched.definition().name()))
+                .isPresent())) {
+            following = false;
+            answeredInVisit.clear();
+        }
+        if (!visits.isPresent()) {
+            return;
+        }
         long now = watched.now();
         boolean all = turn++ % TURNS_BETWEEN_OLD == 0;
         List<Span> due = watched.begunWindows()
@@ -107,6 +128,9 @@ final class CheckingAnswerReader {
     }
 
     private void checkDeadlines(Span window, long now) {
+        if (!answeredInVisit.contains(window) && deadlines.isFirstReaderWaiting(window, now)) {
+            return;
+        }
         deadlines.check(window, latest.get(window), !answered.contains(window), now);
     }
 
@@ -128,8 +152,7 @@ final class CheckingAnswerReader {
                                 null,
                                 hub.machine().now()),
                         lookup -> {
-                            if (isCurrent(askedIn)) {
-                                asked.remove(window);
+                            if (isCurrent(askedIn) && asked.remove(window) && now >= visits.arrivedAt()) {
                                 if (lookup instanceof AnswerReply.Found(Answer answer)) {
                                     accept(answer, now);
                                 }
@@ -158,6 +181,9 @@ final class CheckingAnswerReader {
             latest.put(answer.window(), given);
             deadlines.checkGiven(given, askedAt);
         }
+        if (answeredInVisit.add(answer.window())) {
+            deadlines.checkFirstOfVisit(requireNonNull(latest.get(answer.window())));
+        }
         if (answer.isFinal()) {
             confirmed.add(answer.window());
         }
@@ -169,6 +195,7 @@ final class CheckingAnswerReader {
 
     private final class Subscription implements AnswerFollower {
         private final int openedIn;
+        private final long visit = visits.arrivedAt();
 
         Subscription(int openedIn) {
             this.openedIn = openedIn;
@@ -190,7 +217,7 @@ final class CheckingAnswerReader {
 
         @Override
         public boolean isOpen() {
-            return isCurrent(openedIn);
+            return isCurrent(openedIn) && visit == visits.arrivedAt();
         }
     }
 }

@@ -49,6 +49,11 @@ final class HubSwitchingReader {
         }
     }
 
+    /** It asks nothing in this second, so no answer is overdue for that time. */
+    void rest() {
+        askingSince = watched.now();
+    }
+
     private void ask(Hub serving, Span asked) {
         int request = requests;
         String after = seen == null ? null : world.seams().after(seen.answer().revision());

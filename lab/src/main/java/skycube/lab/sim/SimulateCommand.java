@@ -72,6 +72,12 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--absences", description = "Adds outages of minutes, to one site after another.")
     private boolean absences;
 
+    // Finds bugs in queries that nobody watches. It is off so that recorded seeds keep their readers. Turn it on after
+    // a
+    // change to reading or to the schedule of reports. See journal/decisions/unwatched-queries.md.
+    @Option(names = "--visits", description = "Has readers come and go, and puts some queries on demand.")
+    private boolean visits;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -155,7 +161,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     private Outcome run(long seed) {
         Scenario asked = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
-        Scenario scenario = absences ? AbsenceScenarios.in(asked) : asked;
+        Scenario read = visits ? ReaderVisits.in(asked) : asked;
+        Scenario scenario = absences ? AbsenceScenarios.in(read) : read;
         if (trace) {
             System.out.println(scenario);
         }

@@ -145,8 +145,10 @@ final class SimulatedQueryOwner {
         requireLastChangeKept();
         requireCopyAtASite();
         readers.forEach(CheckingAnswerReader::act);
-        if (roamer != null) {
+        if (roamer != null && readers.stream().allMatch(CheckingAnswerReader::isPresent)) {
             roamer.act();
+        } else if (roamer != null) {
+            roamer.rest();
         }
     }
 

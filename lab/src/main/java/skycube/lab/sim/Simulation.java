@@ -159,8 +159,10 @@ public final class Simulation {
 
     /** The start of the last window that must become final. */
     long horizon() {
+        boolean isAlwaysRead =
+                scenario.queries().stream().allMatch(query -> query.readers() == StandingQuery.Readers.CONSTANT);
         return Math.max(
-                VirtualTimeScheduler.EPOCH + SHORTEST_MILLIS,
+                VirtualTimeScheduler.EPOCH + (isAlwaysRead ? SHORTEST_MILLIS : ReaderVisits.SHORTEST_SCENARIO_MILLIS),
                 Math.max(excuses.healedAt(), administrator.busyUntil()) + EPILOGUE_MILLIS);
     }
 

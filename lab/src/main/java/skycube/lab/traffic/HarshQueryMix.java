@@ -69,7 +69,7 @@ public final class HarshQueryMix {
                 shape[0],
                 shape[1],
                 query.refreshSeconds(),
-                false);
+                "exact");
     }
 
     private String percentilesByKey() {

@@ -25,6 +25,7 @@ import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
+import skycube.wire.QueryOptions;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -138,14 +139,15 @@ final class Trial implements TestHooks {
     private void register(SimulatedHub at) {
         for (Query query : setup.queries()) {
             var request = new QueryRequest(
-                    query.name(),
-                    query.sql(),
-                    1_000L * query.windowSeconds(),
-                    1_000L * query.slideSeconds(),
-                    1_000L * query.refreshSeconds(),
-                    query.isBounded(),
-                    OptionalLong.empty(),
-                    "trial");
+                            query.name(),
+                            query.sql(),
+                            1_000L * query.windowSeconds(),
+                            1_000L * query.slideSeconds(),
+                            1_000L * query.refreshSeconds(),
+                            query.isBounded(),
+                            OptionalLong.empty(),
+                            "trial")
+                    .withOptions(new QueryOptions(query.isOnDemand(), OptionalLong.empty()));
             var _ = at.serving().orElseThrow().register(request, at.machine().now());
         }
     }

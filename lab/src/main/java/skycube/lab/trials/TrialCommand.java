@@ -58,7 +58,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             split = ",",
             description =
                     "A size of the operator mix, `bounded` for the headline queries"
-                            + " with live=bounded, `domains` or `paths` for one top 100, or a file like those in lab/queries. Default: 3.")
+                            + " with live=bounded, `on_demand` likewise, `domains` or `paths` for one top 100, or a file like those in lab/queries. Default: 3.")
     private List<String> querySets = List.of("3");
 
     @Option(
@@ -180,6 +180,8 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             case "paths" -> List.of(PATHS);
             case "bounded" ->
                 QueryMixGenerator.HEADLINE.stream().map(Query::bounded).toList();
+            case "on_demand" ->
+                QueryMixGenerator.HEADLINE.stream().map(Query::onDemand).toList();
             case String size
             when size.matches("\\d{1,5}") ->
                 QueryMixGenerator.mix(

@@ -14,6 +14,7 @@ import skycube.cube.ViewDemand;
 import skycube.site.SiteSchema;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.FleetMessage;
+import skycube.wire.FlowMessage.Watched;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.Ack;
@@ -24,6 +25,7 @@ import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.SchemaFormat;
+import skycube.wire.Session;
 import skycube.wire.vote.SealDigest;
 
 /** Begins, renews and ends a leader's chain of frames, and sends its frames and the tails in the room that those leave. */
@@ -45,6 +47,7 @@ final class ChainSender {
     private final List<HubConnection> hubs;
     private final LongSupplier checkedEpoch;
     private final TailSender tails;
+    private final WatchedViews watched = new WatchedViews();
 
     private LogHistory history = LogHistory.EMPTY;
     private @Nullable Chain running;
@@ -131,8 +134,15 @@ final class ChainSender {
         }
     }
 
+    void onWatched(Session from, Watched change) {
+        watched.onMessage(from, change);
+    }
+
     /** Ends a chain that is broken or outdated, and begins one if a hub is there for it. */
     void renew(long leadingTerm, Now now) {
+        if (watched.update(this::isOpen)) {
+            passOnDemands(now);
+        }
         if (running != null) {
             FrameDelivery.State state = now.since(running.beganAt()) < CHAIN_GAP_MILLIS
                     ? FrameDelivery.State.RUNNING
@@ -158,7 +168,8 @@ final class ChainSender {
 
     void passOnDemands(Now now) {
         if (running != null) {
-            SortedMap<Long, List<ViewDemand>> byView = byView(parts.demands().get());
+            SortedMap<Long, List<ViewDemand>> byView =
+                    byView(watched.applyTo(parts.demands().get()));
             running.scheduler().demand(byView, now);
             reports.demand(byView);
         }
@@ -238,6 +249,10 @@ final class ChainSender {
         running = new Chain(
                 scheduler, new FrameDelivery(chain, origin, hubs, budget, now), new FrameCredit(), now.elapsed());
         passOnDemands(now);
+    }
+
+    private boolean isOpen(Session session) {
+        return hubs.stream().anyMatch(hub -> hub.dialing().sessionOn(session.connection()) != null);
     }
 
     private Optional<Chain> inChain(FrameChainId chain) {

@@ -327,7 +327,7 @@ final class FrameScheduler implements FrameSource {
         cut = parts.cube().cut();
         cutAt = now.elapsed();
         timer.beginRound(cutAgeMillis(now));
-        channels.onCut(cut);
+        channels.onCut(cut, now);
         if (isStartingOver) {
             isStartingOver = false;
             channels.changeAll(channel -> channel.startOver(cut, timer::hasMergeTime, now));

@@ -1,14 +1,19 @@
 package skycube.site.uplink;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import skycube.cube.Now;
+import skycube.cube.ReportPace;
+import skycube.cube.ViewDemand;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Steer;
 
 /**
  * Decides when a view's next report is due. On a congested link, reporting less often is the first thing that a view
- * gives up.
+ * gives up. A view that nobody watches has a slower {@link ReportPace}. Once one of its windows has ended, it still looks for the
+ * seal at the moments of its refresh, so its final answers come as early.
  */
 final class ReportSchedule {
     /** Leaves half of the promised 15 s for a failover. */
@@ -37,7 +42,23 @@ final class ReportSchedule {
     private final Map<Long, Long> awaitedAt = new HashMap<>();
 
     private long refreshMillis = LONGEST_MILLIS;
+    private ReportPace pace = ReportPace.AT_REFRESH;
+    private int watchedDemands;
+    private int unwatchedDemands;
+
+    /** The shortest refresh of all demands, watched or not. */
+    private long sealCheckMillis;
+
+    /** Whether a demand has gained a reader since the last report. The hubs take the next one for the reply, if it is not slowed. */
+    private boolean isWoken;
+
+    private boolean isSlowed;
     private long intervalMillis;
+
+    /** The end of the next window to be sealed, and the elapsed time at which an unwatched view looks whether it has been. */
+    private long nextEnd = Long.MIN_VALUE;
+
+    private long sealCheckAt = Long.MAX_VALUE;
     private long lastWorkMillis;
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
@@ -48,6 +69,65 @@ final class ReportSchedule {
     private long dueAt = Now.LONG_AGO;
     /** When the cut was taken that it last reported. That may be seconds before the report. */
     private long cutAt = Now.LONG_AGO;
+
+    /** Returns whether one of the demands has gained a reader. A report is then due at once. */
+    boolean demand(List<ViewDemand> demands) {
+        List<ViewDemand> watched = demands.stream()
+                .filter(demand -> demand.pace() == ReportPace.AT_REFRESH)
+                .toList();
+        int unwatched = demands.size() - watched.size();
+        boolean wakes =
+                watched.size() > watchedDemands && (unwatched < unwatchedDemands || pace != ReportPace.AT_REFRESH);
+        watchedDemands = watched.size();
+        unwatchedDemands = unwatched;
+        pace = Collections.min(demands.stream().map(ViewDemand::pace).toList());
+        sealCheckMillis = shortestRefreshOf(demands);
+        refreshEvery(shortestRefreshOf(watched));
+        if (wakes) {
+            isWoken = true;
+            intervalMillis = 0;
+            hurry();
+        }
+        return wakes;
+    }
+
+    private static long shortestRefreshOf(List<ViewDemand> demands) {
+        return demands.stream()
+                .mapToLong(ViewDemand::refreshMillis)
+                .reduce(FreshnessBudget.SLOWEST_REFRESH_MILLIS, Math::min);
+    }
+
+    /** Whether its open windows are reported only together with a seal. */
+    boolean waitsForSeals() {
+        return pace == ReportPace.AT_SEALS;
+    }
+
+    /** Whether the refresh that is due only has to move the cube's increments into the outboxes. */
+    boolean needsNoReport(long sealedBefore) {
+        return waitsForSeals() && isSlowed && dueAt != Now.LONG_AGO && sealedBefore < nextEnd;
+    }
+
+    /** Call it after {@link #onReport}, with the end of the next window to be sealed. */
+    void awaitSeal(long end, Now now) {
+        nextEnd = end;
+        sealCheckAt = Long.MAX_VALUE;
+        if (unwatchedDemands > 0 && end < now.wall() + intervalMillis) {
+            long waitMillis = Math.max(0, end - now.wall());
+            long everyMillis = Math.max(sealCheckMillis, Math.max(affordableMillis, bearableMillis));
+            sealCheckAt = nextBeat(everyMillis, new Now(now.elapsed() + waitMillis, now.wall() + waitMillis));
+        }
+    }
+
+    /** Makes a report due if the awaited seal has come. Call it with every cut. */
+    void checkForSeal(long sealedBefore, Now now) {
+        if (now.elapsed() >= sealCheckAt) {
+            if (sealedBefore >= nextEnd) {
+                dueAt = Math.min(dueAt, now.elapsed());
+            } else {
+                awaitSeal(nextEnd, now);
+            }
+        }
+    }
 
     void refreshEvery(long millis) {
         refreshMillis = Math.min(millis, FreshnessBudget.SLOWEST_REFRESH_MILLIS);
@@ -67,12 +147,14 @@ final class ReportSchedule {
 
     /** Each report brings new groups that the hub must ask about, so it waits a little while the hub awaits replies. */
     boolean isDue(Now now) {
-        return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
+        return dueAt == Now.LONG_AGO
+                || !canWait(0, now)
+                || (now.elapsed() >= Math.min(dueAt, sealCheckAt) && !isAwaited(now));
     }
 
     /** The elapsed time from which it {@link #isDue}, unless replies are awaited. */
     long dueAt() {
-        return Math.min(dueAt, cutAt + LONGEST_MILLIS);
+        return Math.min(Math.min(dueAt, sealCheckAt), cutAt + LONGEST_MILLIS);
     }
 
     /** Whether a cut that is so much later would still do. */
@@ -93,7 +175,7 @@ final class ReportSchedule {
     }
 
     boolean isSlowed() {
-        return intervalMillis > refreshMillis;
+        return isSlowed;
     }
 
     /** @param pressed whether the link has not even carried what the report before this one left over */
@@ -103,8 +185,16 @@ final class ReportSchedule {
                 ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
                 : refreshMillis;
         intervalMillis = Math.max(intervalMillis, Math.max(affordableMillis, bearableMillis));
-        long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
-        dueAt = now.elapsed() + intervalMillis - sincePhase;
+        isSlowed = !isWoken && (intervalMillis > refreshMillis || pace != ReportPace.AT_REFRESH);
+        isWoken = false;
+        dueAt = nextBeat(intervalMillis, now);
+        sealCheckAt = Long.MAX_VALUE;
         cutAt = reportedCutAt;
+    }
+
+    /** The elapsed time after that moment at which all sites that keep that interval report next. */
+    private static long nextBeat(long everyMillis, Now moment) {
+        long sincePhase = Math.floorMod(moment.wall() - PHASE_MILLIS + JITTER_MILLIS, everyMillis) - JITTER_MILLIS;
+        return moment.elapsed() + everyMillis - sincePhase;
     }
 }

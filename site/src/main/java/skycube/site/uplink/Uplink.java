@@ -30,6 +30,7 @@ import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FlowMessage.Watched;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;
 import skycube.wire.LinkControl;
@@ -341,6 +342,7 @@ public final class Uplink implements Endpoint {
                                 .toList(),
                         catalog);
             }
+            case Watched change -> chains.onWatched(session, change);
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
             case FleetMessage.ToVoter(var request) -> control.onRequest(request, hubConnection::sendVote, now);
             case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(hubConnection.hub(), lostSeal);

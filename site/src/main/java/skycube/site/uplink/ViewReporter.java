@@ -71,7 +71,11 @@ final class ViewReporter {
 
     /** Whether it needs no poll and has nothing to send until its {@link #dueAt}, unless a hub or the catalog wants something of it. */
     boolean isIdle(Now now) {
-        return isInCut() && !hasNewSeries && !cadence.isDue(now) && !cadence.isAwaited(now) && windows.isIdle();
+        return isInCut()
+                && !hasNewSeries
+                && !cadence.isDue(now)
+                && !cadence.isAwaited(now)
+                && windows.isIdle(this::maySend);
     }
 
     void onHubWait(long millis) {
@@ -112,8 +116,10 @@ final class ViewReporter {
 
     void demand(List<ViewDemand> demands, long sealedBefore) {
         windows.demand(demands);
-        cadence.refreshEvery(
-                demands.stream().mapToLong(ViewDemand::refreshMillis).min().orElseThrow());
+        if (cadence.demand(demands)) {
+            // A query that has gained a reader may want groups that have been withheld.
+            windows.outboxes().open().forEach(outbox -> outbox.onSteer(List.of(), true));
+        }
         if (windows.follower().lacksSeries(sealedBefore)) {
             cadence.hurry();
         }
@@ -161,6 +167,10 @@ final class ViewReporter {
 
     boolean isInCut() {
         return (continuous && !isBehind) || view.listsRecords();
+    }
+
+    void checkForSeal(Cube.Cut cut, Now now) {
+        cadence.checkForSeal(cut.sealedBefore(), now);
     }
 
     void onCut(Cube.Cut cut) {
@@ -213,7 +223,7 @@ final class ViewReporter {
     }
 
     long backlogBytes(WindowOutbox outbox) {
-        return outbox.backlog() > 0 && windows.follower().isReportable(outbox)
+        return outbox.backlog() > 0 && maySend(outbox) && windows.follower().isReportable(outbox)
                 ? 1 + topUpPrice.bytesOf(outbox.backlog())
                 : 0;
     }
@@ -221,6 +231,7 @@ final class ViewReporter {
     void refresh(Cube.Cut cut, long cutAt, long maxBytes, FrameDraft draft, Now now) {
         WorkTimer timer = draft.timer();
         long millisBefore = timer.frameMillis();
+        boolean isSilent = cadence.needsNoReport(cut.sealedBefore());
         cadence.onReport(windows.outboxes().open().anyMatch(WindowOutbox::isPressed), cutAt, now);
         if (view.listsRecords()) {
             if (!listings.takeTurn(windows, cut.sealedBefore(), now)) {
@@ -229,11 +240,15 @@ final class ViewReporter {
             windows.follower().unfollow();
         }
         windows.follower().unfollowIfSealHasLeapt(cut.sealedBefore());
-        int maxCells = refreshPrice.cellsWithin(maxBytes);
+        int maxCells = isSilent ? -1 : refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells, timer::hasMergeTime);
         position = cut.position();
         windows.follower().follow(cut.sealedBefore(), now);
         windows.follower().seal(cut.sealedBefore());
+        cadence.awaitSeal(windows.follower().nextEnd(), now);
+        if (isSilent) {
+            return;
+        }
         long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
         cadence.onWork(timer.frameMillis() - millisBefore);
         wantedBytes = bytes
@@ -274,6 +289,11 @@ final class ViewReporter {
         // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
         int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), SizeEstimator.newCellsWithin(draft.riskedBytes()));
         return report(new ArrayList<>(), chosen, maxCells, () -> true, topUpPrice, draft, now);
+    }
+
+    /** What the open windows of a view on demand have gained waits in their outboxes, for a seal or a reader. */
+    private boolean maySend(WindowOutbox outbox) {
+        return outbox.isSealed() || !cadence.waitsForSeals();
     }
 
     private Stream<PartialTotals> pendingIncrements() {

@@ -79,9 +79,10 @@ final class ViewReporterSet {
         active.addAll(all);
     }
 
-    void onCut(Cube.Cut cut) {
+    void onCut(Cube.Cut cut, Now now) {
         for (ViewReporter channel : all) {
             channel.onCut(cut);
+            channel.checkForSeal(cut, now);
             if (!channel.isInCut()) {
                 active.add(channel);
             }

@@ -115,10 +115,10 @@ final class WindowAskHandler {
         return !waiting.isEmpty();
     }
 
-    /** Whether a poll would find nothing to do, and no outbox has anything to send. */
-    boolean isIdle() {
+    /** Whether a poll would find nothing to do, and no outbox that may send has anything to send. */
+    boolean isIdle(Predicate<WindowOutbox> maySend) {
         for (WindowOutbox outbox : outboxes.all()) {
-            if (outbox.backlog() > 0 || outbox.deferredGroups() > 0) {
+            if ((outbox.backlog() > 0 && maySend.test(outbox)) || outbox.deferredGroups() > 0) {
                 return false;
             }
         }

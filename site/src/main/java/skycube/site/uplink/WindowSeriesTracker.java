@@ -221,6 +221,15 @@ final class WindowSeriesTracker {
                         .isPresent();
     }
 
+    /** The earliest end of a followed window that is not sealed, or the greatest long. */
+    long nextEnd() {
+        long end = Long.MAX_VALUE;
+        for (TrackedWindowSeries one : followed) {
+            end = Math.min(end, one.open.first() + one.open.length());
+        }
+        return end;
+    }
+
     List<WindowSeries> readySeries() {
         return followed.stream().filter(one -> one.ready).map(one -> one.series).toList();
     }

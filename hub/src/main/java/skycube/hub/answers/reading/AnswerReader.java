@@ -16,6 +16,7 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlans;
+import skycube.hub.answers.windows.WatchedPlans;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
@@ -29,9 +30,16 @@ public final class AnswerReader {
     private final WindowExpiry expiry;
     private final LinkState links;
     private final AnswerClock clock;
+    private final WatchedPlans watched;
 
     public AnswerReader(
-            SharedPlans sharedPlans, FinalAnswerStore finals, WindowExpiry expiry, LinkState links, AnswerClock clock) {
+            SharedPlans sharedPlans,
+            FinalAnswerStore finals,
+            WindowExpiry expiry,
+            LinkState links,
+            AnswerClock clock,
+            WatchedPlans watched) {
+        this.watched = watched;
         this.clock = clock;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
@@ -45,6 +53,7 @@ public final class AnswerReader {
         if (revision != null && revision.start() != start) {
             throw new IllegalArgumentException("that is a revision of the window that starts at " + revision.start());
         }
+        noteRead(definition);
         long time = clock.read(now); // The last turn may have been long.
         return find(definition, start, revision, time, now);
     }
@@ -52,6 +61,7 @@ public final class AnswerReader {
     public boolean follow(
             QueryDefinition definition, OptionalLong from, @Nullable String after, AnswerFollower follower) {
         AnswerProvenance revision = after == null ? null : AnswerProvenance.parse(after);
+        noteRead(definition);
         Optional<LiveQueryState> query = sharedPlans.query(definition);
         query.ifPresent(found -> Subscription.begin(found, finals, follower, from, revision, clock.time()));
         return query.isPresent();
@@ -103,6 +113,13 @@ public final class AnswerReader {
         return firstPendingOf(definition)
                 .map(pending -> pending.inquiry().expiredAt())
                 .orElse(Set.of());
+    }
+
+    /** Sites report a one-time question at its own pace without being told. */
+    private void noteRead(QueryDefinition definition) {
+        if (!definition.isLookBack()) {
+            sharedPlans.query(definition).ifPresent(query -> watched.onRead(query.sharedPlan()));
+        }
     }
 
     private Optional<PendingAnswer> firstPendingOf(QueryDefinition definition) {

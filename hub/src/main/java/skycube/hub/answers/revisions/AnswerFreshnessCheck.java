@@ -1,7 +1,9 @@
 package skycube.hub.answers.revisions;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import skycube.cube.Now;
 import skycube.wire.FreshnessBudget;
@@ -60,6 +62,13 @@ public final class AnswerFreshnessCheck {
     /** Whether the answer names a site because that is overdue. */
     public boolean hasNamedSites() {
         return namedUpTo != Long.MIN_VALUE;
+    }
+
+    /** The same, except that those sites are overdue already. */
+    public AnswerFreshnessCheck withOverdue(Set<String> some) {
+        LongList earlier = LongArrayList.toList(IntStream.range(0, sites.size())
+                .mapToLong(site -> some.contains(sites.get(site)) ? Now.LONG_AGO : cuts.getLong(site)));
+        return new AnswerFreshnessCheck(sites, earlier, namedUpTo);
     }
 
     /** What is left once the answer names the sites that are overdue by then. */

@@ -40,6 +40,10 @@ public record AnswerVersion(
         return new AnswerVersion(answer, revision.remembering(earlier.revision), rowsExact, staleSince, freshness);
     }
 
+    public AnswerVersion withFreshness(AnswerFreshnessCheck other) {
+        return new AnswerVersion(answer, revision, rowsExact, staleSince, other);
+    }
+
     /** The same answer, with the sites that are overdue by then named as missing. */
     public AnswerVersion asOf(Now now) {
         if (!freshness.hasEnded(now)) {

@@ -83,6 +83,11 @@ public final class OpenAnswer {
                 : Optional.empty();
     }
 
+    /** Whether it has an answer, shown or delayed. */
+    boolean isMade() {
+        return shown != null || isDelayed();
+    }
+
     public boolean isKeptBack() {
         return state instanceof KeptBack;
     }
@@ -163,7 +168,9 @@ public final class OpenAnswer {
     }
 
     /** Shows the result, or holds it back for a time that depends on how loose its bounds are. */
-    void offer(AnswerVersion result, WindowSites windowSites, Blur blur, LinkConditions links, Now now) {
+    void offer(AnswerVersion evaluated, WindowSites windowSites, Blur blur, LinkConditions links, Now now) {
+        PlanWatch watch = pending.sharedPlan().watch();
+        AnswerVersion result = watch.withSilentSitesOverdue(evaluated, windowSites, now);
         Delayed earlier = state instanceof Delayed delayed ? delayed : null;
         if (isInArrears() && windowSites.hasOpenReportAfter(arrearsAt)) {
             arrearsAt = Now.LONG_AGO;
@@ -173,6 +180,9 @@ public final class OpenAnswer {
             arrearsAt = now.elapsed();
         }
         delay.onEvaluated(blur, earlier == null || !earlier.next.revision().covers(result.revision()), links, now);
+        if (shown == null && now.elapsed() < watch.firstAnswerDueAt()) {
+            delay.onFirstReaders(watch.firstAnswerDueAt(), watch.awaitsSites(windowSites));
+        }
         state = new Delayed(result, delay);
         // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
         boolean bringsSitesBack = shown != null

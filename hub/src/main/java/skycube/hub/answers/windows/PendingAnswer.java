@@ -206,6 +206,14 @@ public final class PendingAnswer implements WindowFacts {
                 : answer.read(after, now);
     }
 
+    /** Its answer may have been made while the sites reported less than a reader is promised. */
+    void onFirstReader() {
+        if (answer.isMade()) {
+            answer.forget();
+            touch();
+        }
+    }
+
     /** Something has changed that its answer depends on. */
     public void touch() {
         schedule.onChange();
@@ -472,6 +480,7 @@ public final class PendingAnswer implements WindowFacts {
 
     private Optional<Hold> holdOn(AnswerVersion result, HubKnowledge hub) {
         mayLackReports = hub.absence().isAwaitingNews()
+                && !sharedPlan.watch().isAwaitingDemand()
                 && result.asOf(hub.now()).answer().missing().stream()
                         .anyMatch(site -> hub.sites().get(site).isSpeaking());
         return ShowPolicy.holdOnOpenAnswer(this, hub);

@@ -40,6 +40,8 @@ public final class PublishDelay {
     private long advancedAt;
     private Blur blur = Blur.NONE;
     private boolean wasPressed;
+    private long firstAnswerDueAt = Long.MAX_VALUE;
+    private boolean awaitsWaking;
     private LinkConditions links = LinkConditions.UNKNOWN;
 
     /** @param staleSince that of the answer that readers have; now, if it lacks only what is under no time limit */
@@ -72,8 +74,21 @@ public final class PublishDelay {
         advancedAt = advances ? now.elapsed() : advancedAt;
     }
 
+    /**
+     * The answer is the first after a time without readers, so the wait ends by that elapsed time.
+     *
+     * @param awaitsSites whether it goes on until then, unless a later evaluation says otherwise
+     */
+    void onFirstReaders(long dueAt, boolean awaitsSites) {
+        firstAnswerDueAt = dueAt;
+        awaitsWaking = awaitsSites;
+    }
+
     /** Whether readers who have asked should now have the answer before this one. */
     boolean hasWaited(Now now) {
+        if (awaitsWaking) {
+            return isOver(now);
+        }
         return now.since(since) >= FreshnessBudget.HOLD_MILLIS
                 || (!links.hasBacklog() && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
     }
@@ -85,6 +100,9 @@ public final class PublishDelay {
 
     /** Not even the shortest wait goes on once the time is out, unless the 15 s had been missed before it began. */
     boolean isOver(Now now) {
+        if (awaitsWaking || now.elapsed() >= firstAnswerDueAt) {
+            return now.elapsed() >= firstAnswerDueAt;
+        }
         if (isOutOfTime(now) && since - staleSince < FreshnessBudget.LIMIT_MILLIS) {
             return true;
         }

@@ -45,6 +45,7 @@ public final class SharedPlan {
     private final Plan plan;
     private final Set<Long> unconfirmedInheritors = new HashSet<>();
     private final PercentileBandPlanner bands = new PercentileBandPlanner();
+    private final PlanWatch watch = new PlanWatch(this);
     private final Plan rolledUp;
 
     /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
@@ -166,6 +167,15 @@ public final class SharedPlan {
 
     public PercentileBandPlanner bands() {
         return bands;
+    }
+
+    PlanWatch watch() {
+        return watch;
+    }
+
+    /** The ids under which sites report its view. */
+    Collection<Long> reportedViews() {
+        return views.values();
     }
 
     public Plan rolledUp() {

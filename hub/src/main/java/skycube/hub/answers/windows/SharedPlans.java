@@ -35,6 +35,7 @@ import skycube.hub.model.SlidingPanePolicy;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.sql.Plan;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.QueryDefinition;
@@ -141,6 +142,12 @@ public final class SharedPlans implements KnownViews {
         return ofView(view).stream()
                 .mapToInt(sharedPlan -> sharedPlan.queries().size())
                 .sum();
+    }
+
+    @Override
+    public boolean mayBeUnwatched(long view) {
+        return Feature.UNWATCHED_VIEWS.isOnIn(fleet)
+                && ofView(view).stream().noneMatch(plan -> plan.watch().isSettled());
     }
 
     public int views() {

@@ -14,6 +14,8 @@ public enum Promise {
     QUERIES_ARE_KEPT,
     /** While links have room, a plain listing is exact in open windows too. */
     LISTINGS_ARE_LIVE,
+    /** The first reader of a query that nobody watched waits up to 2 s, and then gets all that the query promises. */
+    FIRST_READERS_ARE_SERVED,
     /** An answer agrees with itself. */
     ANSWERS_ARE_WELL_FORMED,
     /** {@code through}, {@code complete}, {@code late} and {@code missing} say what is so. */
