@@ -30,7 +30,9 @@ public final class WatchedViewsExchange {
     /** By tag that the other hub watched when a session with it ended, the elapsed time of that. */
     private final Int2LongMap peerLostAt = new Int2LongOpenHashMap();
 
-    private final IntSet own = new IntOpenHashSet();
+    /** By tag that this hub watches, the elapsed time at which either hub began to. */
+    private final Int2LongMap ownSince = new Int2LongOpenHashMap();
+
     private IntSet toldToPeer = IntSet.of();
     private IntSet toldToSites = IntSet.of();
     private boolean hasChanged;
@@ -38,19 +40,18 @@ public final class WatchedViewsExchange {
     private long toldAt = Now.LONG_AGO;
     private long polledAt;
 
-    /** Replaces the tags that this hub watches. */
-    public void setOwn(IntSet tags) {
-        hasChanged |= own.retainAll(tags);
-        addOwn(tags);
+    /** Has this hub watch those tags too. Returns the elapsed time from which the sites have had reason to keep all their views live. */
+    public long watch(IntSet tags, Now now) {
+        int known = ownSince.size();
+        long liveSince = tags.intStream()
+                .mapToLong(tag -> ownSince.computeIfAbsent(tag, (int _) -> peersSince.getOrDefault(tag, now.elapsed())))
+                .reduce(Now.LONG_AGO, Math::max);
+        hasChanged |= ownSince.size() > known;
+        return isOn ? liveSince : Now.LONG_AGO;
     }
 
-    public void addOwn(IntSet tags) {
-        hasChanged |= own.addAll(tags);
-    }
-
-    /** The elapsed time from which the sites have had reason to keep that tag's view live, if this hub begins to watch it now. */
-    public long liveSince(int tag, Now now) {
-        return isOn ? peersSince.getOrDefault(tag, now.elapsed()) : Now.LONG_AGO;
+    public void unwatchAllBut(IntSet tags) {
+        hasChanged |= ownSince.keySet().retainAll(tags);
     }
 
     void onFleet(Fleet fleet) {
@@ -77,8 +78,8 @@ public final class WatchedViewsExchange {
         if (hasChanged && now.since(toldAt) >= GAP_MILLIS) {
             hasChanged = false;
             toldAt = now.elapsed();
-            toldToPeer = new IntOpenHashSet(own);
-            toldToSites = new IntOpenHashSet(own);
+            toldToPeer = new IntOpenHashSet(ownSince.keySet());
+            toldToSites = new IntOpenHashSet(toldToPeer);
             toldToSites.addAll(peersSince.keySet());
             toldToSites.addAll(peerLostAt.keySet());
         }

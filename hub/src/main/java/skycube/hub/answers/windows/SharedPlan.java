@@ -173,11 +173,6 @@ public final class SharedPlan {
         return watch;
     }
 
-    /** The ids under which sites report its view. */
-    Collection<Long> reportedViews() {
-        return views.values();
-    }
-
     public Plan rolledUp() {
         return rolledUp;
     }

@@ -42,13 +42,7 @@ public final class WatchedPlans {
             review(now);
         }
         for (SharedPlan plan : woken) {
-            IntSet tags = tagsOf(plan);
-            plan.watch()
-                    .onSitesTold(tags.intStream()
-                            .mapToLong(tag -> exchange.liveSince(tag, now))
-                            .max()
-                            .orElseThrow());
-            exchange.addOwn(tags);
+            plan.watch().onSitesTold(exchange.watch(tagsOf(plan), now));
         }
         woken.clear();
     }
@@ -64,11 +58,12 @@ public final class WatchedPlans {
                 tags.addAll(tagsOf(plan));
             }
         }
-        exchange.setOwn(tags);
+        exchange.watch(tags, now);
+        exchange.unwatchAllBut(tags);
     }
 
     private static IntSet tagsOf(SharedPlan plan) {
-        return IntOpenHashSet.toSet(plan.reportedViews().stream()
+        return IntOpenHashSet.toSet(plan.views().stream()
                 .mapToInt(view -> WatchTag.of(view, plan.plan().listsAll())));
     }
 }
