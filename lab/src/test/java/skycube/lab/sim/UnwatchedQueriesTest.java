@@ -63,7 +63,6 @@ class UnwatchedQueriesTest {
         assertThat(reportsInAMinuteOf(hubs)).isEqualTo(60);
     }
 
-    @Slow
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theFirstReaderOfAListingThatWasWithheldGetsItExactWithinTwoSeconds(boolean isOnDemand) {
