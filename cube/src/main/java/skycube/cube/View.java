@@ -1,6 +1,7 @@
 package skycube.cube;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,6 +60,17 @@ public record View(
                         distributions.stream().map(values -> new Measure(Fold.NULLS, values.column, values.filter)))
                 .filter(count -> count.column != null && count.column.canBeNull());
         return new View(filter, keys, Stream.concat(measures.stream(), counts).toList(), distributions, listing);
+    }
+
+    /** How many groups it can have, if its filter lists all the values of its only key. */
+    public OptionalInt mostGroups() {
+        return (filter instanceof Filter.And(var terms) ? terms.stream() : Stream.of(filter))
+                .mapMultiToInt((term, sizes) -> {
+                    if (term instanceof Filter.In in && keys.equals(List.of(in.column()))) {
+                        sizes.accept(in.values().size());
+                    }
+                })
+                .min();
     }
 
     public boolean listsRecords() {

@@ -79,6 +79,29 @@ public record ViewDemand(
                 unwatchedPace);
     }
 
+    /** The same for some of its windows, under another view, such as a bundle's. */
+    public ViewDemand underView(long otherId, View other, WindowSeries some, long someUntil) {
+        return new ViewDemand(
+                otherId,
+                other,
+                some,
+                someUntil,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                owner,
+                pace,
+                unwatchedPace);
+    }
+
+    /** Without the windows that start at that time or later. */
+    public ViewDemand endingBy(long time) {
+        return underView(id, view, windows, Math.min(until, time));
+    }
+
     public ViewDemand asPartOf(long query) {
         return new ViewDemand(
                 id,

@@ -1,7 +1,9 @@
 package skycube.hub;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -13,7 +15,9 @@ import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.hub.model.BundleIndex;
 import skycube.hub.model.SlidingPanePolicy;
+import skycube.sql.BundleMember;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Fleet;
@@ -35,6 +39,8 @@ public final class SiteDemands {
     private final Function<String, Plan> compiler;
     private final String site;
     private final SortedMap<Long, List<ViewDemand>> byQuery = new TreeMap<>();
+    private final Map<Long, BundledDemands> members = new HashMap<>();
+    private BundleIndex bundles = BundleIndex.EMPTY;
     private Catalog known = Catalog.EMPTY;
 
     public SiteDemands(Function<String, Plan> compiler, String site) {
@@ -46,38 +52,63 @@ public final class SiteDemands {
     public List<ViewDemand> of(Catalog catalog) {
         if (!catalog.fleet().equals(known.fleet())) {
             byQuery.clear();
+            members.clear();
+            bundles = BundleIndex.EMPTY;
             known = Catalog.EMPTY;
         }
         Catalog before = known;
         known = catalog;
-        Catalog.livePartsOf(catalog.removedSince(before)).forEach(part -> byQuery.remove(part.id()));
+        for (QueryDefinition part : Catalog.livePartsOf(catalog.removedSince(before))) {
+            byQuery.remove(part.id());
+            members.remove(part.id());
+        }
+        followBundles(before);
         catalog.addedSince(before).forEach(entry -> add(Catalog.livePartsOf(Stream.of(entry))));
         var all = new ArrayList<ViewDemand>(byQuery.size());
         byQuery.values().forEach(demands -> demands.forEach(all::add));
         return all;
     }
 
-    /** @param parts those of one query */
-    private void add(List<QueryDefinition> parts) {
-        for (QueryDefinition part : parts) {
-            byQuery.put(
-                    part.id(),
-                    compile(part).stream()
-                            .map(demand -> parts.size() > 1
-                                    ? demand.asPartOf(parts.getFirst().id())
-                                    : demand)
-                            .toList());
+    private void followBundles(Catalog before) {
+        List<QueryDefinition> removed = BundleIndex.carriersIn(known.removedSince(before));
+        List<QueryDefinition> added = BundleIndex.carriersIn(known.addedSince(before));
+        if (!removed.isEmpty() || !added.isEmpty()) {
+            bundles = bundles.after(removed, added);
+            members.forEach(this::putMember);
         }
     }
 
-    /** The list is empty if the query does not concern this site, or cannot be compiled, which the hubs report. */
-    private List<ViewDemand> compile(QueryDefinition definition) {
-        Plan plan;
-        try {
-            plan = compiler.apply(definition.sql());
-        } catch (RuntimeException | StackOverflowError _) {
-            return List.of();
+    private void putMember(long query, BundledDemands demands) {
+        byQuery.put(query, demands.under(bundles, known.fleet().map(Fleet::hubs).orElse(List.of())));
+    }
+
+    /** @param parts those of one query */
+    private void add(List<QueryDefinition> parts) {
+        for (QueryDefinition part : parts) {
+            Plan plan;
+            try {
+                plan = compiler.apply(part.sql());
+            } catch (RuntimeException | StackOverflowError _) {
+                continue; // The hubs report it.
+            }
+            List<ViewDemand> own = demandsOf(part, plan).stream()
+                    .map(demand ->
+                            parts.size() > 1 ? demand.asPartOf(parts.getFirst().id()) : demand)
+                    .toList();
+            byQuery.put(part.id(), own);
+            if (!own.isEmpty() && SlidingPanePolicy.of(part, plan).isEmpty()) {
+                BundleMember.of(plan.view())
+                        .map(member -> new BundledDemands(member, own))
+                        .ifPresent(demands -> {
+                            members.put(part.id(), demands);
+                            putMember(part.id(), demands);
+                        });
+            }
         }
+    }
+
+    /** The list is empty if the query does not concern this site. */
+    private List<ViewDemand> demandsOf(QueryDefinition definition, Plan plan) {
         if (plan.usesRegion()) {
             return known.fleet()
                     .flatMap(fleet -> fleet.site(site).map(member -> byPeriod(definition, plan, fleet, member)))

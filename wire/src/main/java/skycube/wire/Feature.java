@@ -36,7 +36,10 @@ public enum Feature {
     NO_OVERRIDE_OF_A_QUORUM(10),
 
     /** A definition may have {@link QueryOptions}, and its rule annotations and a tolerance. */
-    QUERY_OPTIONS(10);
+    QUERY_OPTIONS(10),
+
+    /** A hub may put a {@link Bundle} into the catalog. */
+    BUNDLES(10);
 
     private final int format;
 

@@ -24,6 +24,7 @@ import skycube.cube.WindowSeries;
  * @param alert present if each row of its answers is an alert
  * @param cut present if its text is beyond the sites' dialect
  * @param lookupPiece present if this is no query, but an entry that carries a piece of a lookup
+ * @param bundle present if this is no query, but an entry that carries a bundle
  * @param mayUsePanes whether sites may report each slide once, in place of every window that has it. Earlier releases never set it
  */
 public record QueryDefinition(
@@ -41,7 +42,8 @@ public record QueryDefinition(
         Optional<StoredQueryDecomposition> cut,
         Optional<LookupPiece> lookupPiece,
         boolean mayUsePanes,
-        QueryOptions options)
+        QueryOptions options,
+        Optional<Bundle> bundle)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -67,6 +69,9 @@ public record QueryDefinition(
 
     /** The name of every entry that carries a piece of a lookup. */
     private static final String LOOKUP = "~lookup";
+
+    /** The name of every entry that carries a bundle. */
+    private static final String BUNDLE = "~bundle";
 
     public QueryDefinition(
             long id,
@@ -97,7 +102,8 @@ public record QueryDefinition(
                 cut,
                 lookupPiece,
                 false,
-                QueryOptions.NONE);
+                QueryOptions.NONE,
+                Optional.empty());
     }
 
     /** A query in the sites' dialect. */
@@ -172,13 +178,34 @@ public record QueryDefinition(
                 Optional.of(piece));
     }
 
+    /** The entry that carries that bundle. Its windows mean nothing. */
+    public static QueryDefinition of(Bundle bundle, long id, long createdAt) {
+        return new QueryDefinition(
+                id,
+                BUNDLE,
+                "",
+                WindowSeries.once(new Span(0, Span.SLICE_MILLIS)),
+                Span.SLICE_MILLIS,
+                false,
+                "",
+                createdAt,
+                0,
+                NEVER,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                QueryOptions.NONE,
+                Optional.of(bundle));
+    }
+
     /**
      * The queries in the sites' dialect that sites and hubs total for it. The first has its id, and the others have ids that follow
      * from that. They are in no catalog.
      */
     public List<QueryDefinition> parts() {
         if (cut.isEmpty()) {
-            return lookupPiece.isPresent() ? List.of() : List.of(this);
+            return lookupPiece.isPresent() || bundle.isPresent() ? List.of() : List.of(this);
         }
         List<String> texts = cut.get().parts();
         return IntStream.range(0, texts.size())
@@ -197,7 +224,8 @@ public record QueryDefinition(
                         Optional.empty(),
                         Optional.empty(),
                         mayUsePanes,
-                        options))
+                        options,
+                        Optional.empty()))
                 .toList();
     }
 

@@ -14,7 +14,7 @@ import skycube.cube.WindowSeries;
  * The bytes of a {@link QueryDefinition}.
  *
  * <pre>
- * id:8 name sql windows refreshMillis bounded owner createdAt priorDeletions flags [deletedAt] [alert] [cut] [lookupPiece] [keepMillis]
+ * id:8 name sql windows refreshMillis bounded owner createdAt priorDeletions flags [deletedAt] [alert] [cut] [lookupPiece] [keepMillis] [bundle]
  * alert: forMillis labels [annotations] [tolerateMissing:8]
  * </pre>
  *
@@ -34,7 +34,8 @@ public final class QueryDefinitionFormat {
     private static final int HAS_KEEP = 64;
     private static final int HAS_ANNOTATIONS = 128;
     private static final int HAS_TOLERANCE = 256;
-    private static final int FIRST_UNKNOWN_FLAG = 512;
+    private static final int HAS_BUNDLE = 512;
+    private static final int FIRST_UNKNOWN_FLAG = 1024;
 
     private QueryDefinitionFormat() {}
 
@@ -50,7 +51,8 @@ public final class QueryDefinitionFormat {
                 | (query.lookupPiece().isPresent() ? HAS_LOOKUP_PIECE : 0)
                 | (query.mayUsePanes() ? MAY_USE_PANES : 0)
                 | (query.options().onDemand() ? ON_DEMAND : 0)
-                | (query.options().keepMillis().isPresent() ? HAS_KEEP : 0);
+                | (query.options().keepMillis().isPresent() ? HAS_KEEP : 0)
+                | (query.bundle().isPresent() ? HAS_BUNDLE : 0);
     }
 
     private static int flagsOf(AlertRule rule) {
@@ -75,6 +77,7 @@ public final class QueryDefinitionFormat {
         query.cut().ifPresent(stored -> stored.write(out));
         query.lookupPiece().ifPresent(piece -> piece.write(out));
         query.options().keepMillis().ifPresent(out::varint);
+        query.bundle().ifPresent(bundle -> bundle.write(out));
     }
 
     private static void write(AlertRule rule, ByteWriter out) {
@@ -125,7 +128,8 @@ public final class QueryDefinitionFormat {
                 cut,
                 piece,
                 (flags & MAY_USE_PANES) != 0,
-                new QueryOptions((flags & ON_DEMAND) != 0, keep));
+                new QueryOptions((flags & ON_DEMAND) != 0, keep),
+                (flags & HAS_BUNDLE) != 0 ? Optional.of(Bundle.read(in)) : Optional.empty());
         if (!definition.hasUsableTimes()) {
             throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
                     .formatted(definition.idText(), windows, refreshMillis));

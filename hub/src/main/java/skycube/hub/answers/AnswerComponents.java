@@ -254,7 +254,9 @@ public final class AnswerComponents implements AnswerMessageListener {
     public int copiesOf(WindowId windowId) {
         return sharedPlans
                 .ofWindow(windowId)
-                .filter(sharedPlan -> sharedPlan.pendingAnswers().containsKey(windowId.window()))
+                .filter(sharedPlan ->
+                        sharedPlan.pendingAnswers().get(windowId.window()) instanceof PendingAnswer pending
+                                && !pending.isBundled())
                 .mapToInt(sharedPlan -> sharedPlan.panelsIn(windowId.window()))
                 .sum();
     }
@@ -262,7 +264,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
     public void onGone(String site, WindowId windowId) {
-        sharedPlans.ofWindow(windowId).forEach(sharedPlan -> sharedPlan.onGone(site, windowId.window()));
+        sharedPlans.ofWindow(windowId).forEach(sharedPlan -> sharedPlan.onGone(site, windowId));
     }
 
     @Override

@@ -30,6 +30,9 @@ final class CatalogQuota {
     private final Usage lookups = new Usage("pieces of lookups", MAX_LOOKUP_PIECES, MAX_LOOKUP_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
 
+    /** The hubs make them by themselves, so they take no room from any owner. They are as bounded as their members are. */
+    private final Usage bundles = new Usage("bundles", Integer.MAX_VALUE, Long.MAX_VALUE);
+
     private record Amount(long count, long bytes) {
         static final Amount NONE = new Amount(0, 0);
 
@@ -97,6 +100,9 @@ final class CatalogQuota {
         if (entry instanceof QueryDefinition definition
                 && definition.lookupPiece().isPresent()) {
             return lookups;
+        }
+        if (entry instanceof QueryDefinition definition && definition.bundle().isPresent()) {
+            return bundles;
         }
         return entry instanceof QueryDefinition definition && definition.isLookBack() ? lookBacks : standing;
     }

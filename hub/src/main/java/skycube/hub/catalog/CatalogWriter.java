@@ -235,6 +235,11 @@ public final class CatalogWriter {
         return nextId;
     }
 
+    /** An id for an entry that the caller is sure to add. */
+    long takeId() {
+        return nextId++;
+    }
+
     /** Says why the catalog has no room for the definition. Empty if it has. */
     Optional<String> lackOfRoom(QueryDefinition wanted) {
         return catalogStore.quota().refusal(wanted).or(() -> refusalOfConditions(wanted));

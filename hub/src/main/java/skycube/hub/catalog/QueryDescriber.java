@@ -51,10 +51,11 @@ public final class QueryDescriber {
 
     /** What those queries and those other views have lately cost on all links. Each view counts once. */
     public long bytesPerMinute(Stream<QueryDefinition> queries, Set<Long> otherViews) {
-        var ids = new HashSet<>(otherViews);
-        queries.flatMap(query -> query.parts().stream())
-                .forEach(part -> plans.viewOf(part).ifPresent(view -> ids.addAll(view.reportedAs())));
-        return ids.stream().mapToLong(this::bytesAtAllSites).sum();
+        Map<Long, Double> shares = sharesOf(queries.flatMap(query -> query.parts().stream())
+                .flatMap(part -> plans.viewOf(part).stream())
+                .toList());
+        otherViews.forEach(view -> shares.put(view, 1.0));
+        return sum(shares, this::bytesAtAllSites);
     }
 
     /** A view that no query uses any more is still measured for a minute. */
@@ -85,21 +86,16 @@ public final class QueryDescriber {
     }
 
     private SortedMap<String, Long> bytesOf(List<SharedPlans.PartView> views, boolean isBySite) {
-        Set<Long> ids = idsOf(views);
+        Map<Long, Double> shares = sharesOf(views);
         var bytes = new TreeMap<String, Long>();
         if (isBySite) {
             sites.all().stream()
                     .filter(site -> views.stream()
                             .anyMatch(view -> view.plan().covers(site.site().place())))
                     .forEach(site -> bytes.put(
-                            site.site().name(),
-                            ids.stream()
-                                    .mapToLong(id -> site.traffic().bytesPerMinute(id, now))
-                                    .sum()));
+                            site.site().name(), sum(shares, id -> site.traffic().bytesPerMinute(id, now))));
         } else {
-            bytes.put(
-                    StandingQuery.ALL_SITES,
-                    ids.stream().mapToLong(this::bytesAtAllSites).sum());
+            bytes.put(StandingQuery.ALL_SITES, sum(shares, this::bytesAtAllSites));
         }
         return bytes;
     }
@@ -107,6 +103,24 @@ public final class QueryDescriber {
     private long bytesAtAllSites(long view) {
         bytesByView = bytesByView != null ? bytesByView : sites.bytesPerMinuteByView(now);
         return bytesByView.applyAsLong(view);
+    }
+
+    /** By the id on the link, the part of its bytes that falls to those views. A bundle's are divided among its members. */
+    private static Map<Long, Double> sharesOf(List<SharedPlans.PartView> views) {
+        var shares = new TreeMap<Long, Double>();
+        var counted = new HashSet<List<Long>>();
+        views.forEach(view -> view.shares().forEach((id, share) -> {
+            if (counted.add(List.of(view.id(), id))) {
+                shares.merge(id, share, (some, more) -> Math.min(1, some + more));
+            }
+        }));
+        return shares;
+    }
+
+    private static long sum(Map<Long, Double> shares, LongUnaryOperator bytesOf) {
+        return (long) Math.ceil(shares.entrySet().stream()
+                .mapToDouble(share -> share.getValue() * bytesOf.applyAsLong(share.getKey()))
+                .sum());
     }
 
     private static Set<Long> idsOf(List<SharedPlans.PartView> views) {

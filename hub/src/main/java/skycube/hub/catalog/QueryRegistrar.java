@@ -143,7 +143,8 @@ public final class QueryRegistrar {
                 request.cut(),
                 Optional.empty(),
                 request.windowMillis() / slide >= SlidingPanePolicy.FEWEST,
-                request.options());
+                request.options(),
+                Optional.empty());
     }
 
     private static boolean isSame(QueryDefinition held, QueryDefinition wanted, boolean sinceCounts) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
@@ -48,21 +49,36 @@ public final class BoundsMerger {
         this.windowKeys = windowKeys.snapshot();
         panels = panels(plan, contributions);
         joined = JoinedBounds.of(
-                plan.groupBy(),
-                plan.view().keys(),
-                this.windowKeys,
-                panels.isEmpty()
-                        ? List.of(merge(NOWHERE, List.of()))
-                        : panels.stream()
-                                .map(panel -> merge(panel.getFirst().place(), panel))
-                                .toList(),
-                unseen());
+                plan.groupBy(), plan.view().keys(), this.windowKeys, mergePanels(this::merge), unseen());
         groups = joined.groups();
         pruning = new RatioPruning(plan, panels, this.windowKeys.size());
     }
 
-    /** Returns the plan's result, given the window's totals by measure. The {@link #groups} then lack those that a relative cap keeps out of it. */
-    public Result evaluate(long[] totals) {
+    /** For a member of a bundle. Only its {@link #groups} and {@link #panels} are of use: its rows have no numbers or names at the sites. */
+    public BoundsMerger(Plan plan, BundleSlice slice, List<SiteContribution> contributions) {
+        this.plan = plan;
+        windowKeys = slice.keys();
+        panels = panels(plan, contributions);
+        List<GroupBounds> merged = mergePanels(slice::merge);
+        joined = JoinedBounds.of(
+                plan.groupBy(), plan.view().keys(), windowKeys, merged, slice.hasAllGroups(merged) ? null : unseen());
+        groups = joined.groups();
+        pruning = new RatioPruning(plan, List.of(), 0);
+    }
+
+    private List<GroupBounds> mergePanels(BiFunction<SiteLocation, List<SiteContribution>, GroupBounds> merger) {
+        return panels.isEmpty()
+                ? List.of(merger.apply(NOWHERE, List.of()))
+                : panels.stream()
+                        .map(panel -> merger.apply(panel.getFirst().place(), panel))
+                        .toList();
+    }
+
+    /** Returns the plan's result, given the window's totals by measure if they are known. The {@link #groups} then lack those that a relative cap keeps out of it. */
+    public Result evaluate(long @Nullable [] totals) {
+        if (totals == null) {
+            return plan.evaluate(groups);
+        }
         Result result = plan.evaluate(groups.withTotals(totals));
         if (result.exact() || pruning.isEmpty()) {
             return result;

@@ -13,6 +13,7 @@ public enum StoreTable {
     CATALOG_MEMBERSHIP('e'),
     NAMED_DELETIONS('d'),
     VETTED_SITES('V'),
+    OWN_BUNDLES('&'),
 
     // The totals of windows that are not final, and how far each site has reported.
     WINDOW_INDEX('i'),

@@ -26,6 +26,7 @@ import skycube.lab.audit.LightSiteRecords;
 import skycube.lab.audit.PlayedBatch;
 import skycube.lab.load.TrafficOptions;
 import skycube.lab.traffic.Query;
+import skycube.sql.BundleMember;
 import skycube.sql.Plan;
 
 /** The traffic of all the light sites of a run. It follows from the run's arguments, so any machine can audit it. */
@@ -97,6 +98,7 @@ public final class LightTraffic {
     List<Plan> prepare() {
         List<View> views = asked.stream().flatMap(this::viewsOf).distinct().toList();
         reelsByBatchSize.values().forEach(reel -> reel.prepare(views, this::floodPart));
+        reelsByBatchSize.values().forEach(reel -> reel.prepareBundlesOf(views));
         return asked;
     }
 
@@ -142,8 +144,9 @@ public final class LightTraffic {
         return viewsOf(plan(sql)).findFirst().map(this::floodPart).orElse(1.0);
     }
 
+    /** A bundle is a listing, and its members must get the same records from it as from their own views. */
     private double floodPart(View view) {
-        return listedInFull.contains(view) ? 1 : thinFloodPart;
+        return listedInFull.contains(view) || BundleMember.of(view).isPresent() ? 1 : thinFloodPart;
     }
 
     private Stream<View> viewsOf(Plan plan) {

@@ -6,11 +6,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.Batch;
+import skycube.cube.GroupKeyBuilder;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
@@ -18,6 +23,7 @@ import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.SliceAccumulator;
 import skycube.lab.traffic.Profile;
+import skycube.sql.BundleMember;
 
 /** Some batches of traffic, totalled once for each view, for any number of sites and threads to read. */
 public final class TotalledBatches {
@@ -25,6 +31,10 @@ public final class TotalledBatches {
 
     private final ReelRecords records;
     private final Map<View, Track> tracks = new ConcurrentHashMap<>();
+
+    /** By family, one member that has the constants of all. */
+    private final Map<Long, BundleMember> families = new ConcurrentHashMap<>();
+
     private final Map<Cut, Map<Track, PartialTotals>> cuts = new ConcurrentHashMap<>();
 
     /**
@@ -70,9 +80,53 @@ public final class TotalledBatches {
     /** The view must be bound to a place. One that was not prepared takes seconds. */
     Track track(View view) {
         if (!tracks.containsKey(view)) {
-            prepare(List.of(view));
+            pickedFromFamily(view)
+                    .ifPresentOrElse(track -> tracks.putIfAbsent(view, track), () -> prepare(List.of(view)));
         }
         return requireNonNull(tracks.get(view));
+    }
+
+    /** Totals one view for each family of those, so that any bundle of them that the hubs make later is ready at once. */
+    void prepareBundlesOf(List<View> views) {
+        views.stream()
+                .flatMap(view -> BundleMember.of(view).stream())
+                .collect(Collectors.groupingBy(BundleMember::family))
+                .forEach((family, members) -> families.put(
+                        family,
+                        new BundleMember(
+                                members.getFirst().template(),
+                                family,
+                                members.stream()
+                                        .flatMap(member -> member.constants().stream())
+                                        .distinct()
+                                        .sorted()
+                                        .toList())));
+        prepare(families.values().stream()
+                .map(all -> all.viewOf(all.constants()))
+                .toList());
+    }
+
+    private Optional<Track> pickedFromFamily(View view) {
+        if (!(BundleMember.ofAnySize(view).orElse(null) instanceof BundleMember bundle
+                && !view.keys().isEmpty()
+                && families.get(bundle.family()) instanceof BundleMember all
+                && Set.copyOf(all.constants()).containsAll(bundle.constants()))) {
+            return Optional.empty();
+        }
+        List<byte[]> keys = bundle.constants().stream()
+                .map(constant -> new GroupKeyBuilder().text(constant).toArray())
+                .toList();
+        PartialTotals[] partials = Stream.of(requireNonNull(tracks.get(all.viewOf(all.constants()))).partials)
+                .map(whole -> {
+                    PartialTotals picked = PartialTotals.empty(view.shape());
+                    keys.stream()
+                            .mapToInt(whole.groups().keys()::find)
+                            .filter(row -> row != NumberedKeySet.ABSENT)
+                            .forEach(row -> picked.groups().add(whole.groups(), row));
+                    return picked;
+                })
+                .toArray(PartialTotals[]::new);
+        return Optional.of(new Track(view, partials, new byte[partials.length][], 1));
     }
 
     public void prepare(List<View> views) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -78,6 +79,12 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--visits", description = "Has readers come and go, and puts some queries on demand.")
     private boolean visits;
 
+    // Finds bugs in bundles, which the usual few queries never make. It is off so that recorded seeds keep their
+    // queries. Turn it on after a change to the catalog, the sites' demands or evaluation. See
+    // journal/decisions/bundles.md.
+    @Option(names = "--bundles", description = "Adds families of queries that differ in a constant, and come and go.")
+    private boolean bundles;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -89,6 +96,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description =
                     "Instead, runs one cluster for that many days, at least 360, and fails if anything keeps growing.")
     private @Nullable Integer days;
+
+    private final LongAdder bundledAnswers = new LongAdder();
 
     @Override
     public Integer call() throws IOException {
@@ -120,7 +129,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                 .flatMap(outcome -> outcome.violation().stream())
                 .collect(Collectors.groupingBy(Violation::promise, TreeMap::new, Collectors.counting()));
         System.out.printf(
-                "%,d seeds, %,d virtual minutes, %,d answers checked (%,d degraded), %,d windows parked in %,d seeds; violations: %s%n",
+                "%,d seeds, %,d virtual minutes, %,d answers checked (%,d degraded%s), %,d windows parked in %,d seeds; violations: %s%n",
                 outcomes.size(),
                 outcomes.stream()
                                 .mapToLong(outcome -> outcome.endedAt() - VirtualTimeScheduler.EPOCH)
@@ -128,6 +137,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                         / 60_000,
                 outcomes.stream().mapToLong(Outcome::answers).sum(),
                 outcomes.stream().mapToLong(Outcome::degradedAnswers).sum(),
+                bundles ? ", %,d from bundles".formatted(bundledAnswers.sum()) : "",
                 outcomes.stream().mapToLong(Outcome::timesParked).sum(),
                 outcomes.stream().filter(outcome -> outcome.timesParked() > 0).count(),
                 broken.isEmpty() ? "none" : broken);
@@ -161,12 +171,18 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
 
     private Outcome run(long seed) {
         Scenario asked = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
-        Scenario read = visits ? ReaderVisits.in(asked) : asked;
+        Scenario bundled = bundles ? BundleScenarios.in(asked) : asked;
+        Scenario read = visits ? ReaderVisits.in(bundled) : bundled;
         Scenario scenario = absences ? AbsenceScenarios.in(read) : read;
         if (trace) {
             System.out.println(scenario);
         }
-        Simulation.Audience audience = trace ? SimulateCommand::print : (_, _, _) -> {};
+        Simulation.Audience audience = (query, answer, now) -> {
+            bundledAnswers.add(bundles && BundleScenarios.isFromBundle(answer) ? 1 : 0);
+            if (trace) {
+                print(query, answer, now);
+            }
+        };
         Outcome outcome = leases
                 ? Simulation.runWithLeases(scenario, TestHooks.UNTOUCHED, audience)
                 : Simulation.run(scenario, TestHooks.UNTOUCHED, audience);

@@ -217,6 +217,48 @@ class LongAbsenceTest implements TestHooks {
                 .isLessThanOrEqualTo(queries.getFirst().windows.first());
     }
 
+    /** The sites keep totals for the queries' own views alone, and the other hub loses its finals. */
+    @Test
+    @Slow
+    void aHubThatWasCutOffWithABundleThatNoSiteKnewLosesNoWindow() {
+        for (int customer = 0; customer < 8; customer++) {
+            String parent = "c" + customer + ".example";
+            String sql = "SELECT count(*) AS n FROM requests WHERE latency_us > 900 AND parent_domain = '%s'";
+            put(
+                    east,
+                    "customer-" + customer,
+                    sql.formatted(parent),
+                    MINUTE,
+                    MINUTE,
+                    hits -> List.of(List.of(hits.stream()
+                            .filter(hit -> hit.latency() > 900
+                                    && hit.get("parent_domain").equals(parent))
+                            .count())));
+        }
+        while (east.serving().orElseThrow().status(east.machine().now()).views() > 1) {
+            world.timeline().runFor(1);
+        }
+        cut(List.of("east"), List.of("s0", "s1", "s2", "west"));
+        run(15);
+        assertRecordsExpire(absent);
+        assertThat(west.serving().orElseThrow().status(west.machine().now()).views())
+                .isEqualTo(8);
+
+        long end = now();
+        replaceDisk(west);
+        cut(List.of("west"), List.of("s0", "s1", "s2"));
+        List.of("s0", "s1", "s2").forEach(site -> {
+            world.network().mend(site, "east");
+            world.network().mend("east", site);
+        });
+        run(4);
+        assertThat(east.serving().orElseThrow().windowCounts().open()).isLessThan(3 * 8);
+        mendAll();
+        run(2);
+
+        assertFinalsAreExact(end, _ -> true);
+    }
+
     private void depose(SimulatedNode leader) {
         leader.setIsolated(true);
         world.timeline().runFor(8_000);

@@ -8,8 +8,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.GroupKey;
 import skycube.cube.HistogramBuckets;
+import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.ViewShape;
+import skycube.wire.Bundle;
 import skycube.wire.CountAboveBucket;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
@@ -27,6 +29,7 @@ final class SendPolicy {
     private List<SendThreshold> sieves = List.of();
     private boolean whole;
     private boolean listsAll;
+    private boolean isShortListing;
     private int depth;
 
     /** @param bands those of the whole view, whose windows share their blocks */
@@ -53,7 +56,12 @@ final class SendPolicy {
     void demand(List<ViewDemand> demands) {
         whole = demands.stream().anyMatch(ViewDemand::whole);
         listsAll = demands.stream().anyMatch(ViewDemand::listsAll);
+        isShortListing = !demands.isEmpty() && isShort(demands.getFirst().view());
         depth = demands.stream().mapToInt(ViewDemand::depth).max().orElse(0);
+    }
+
+    private static boolean isShort(View view) {
+        return view.distributions().isEmpty() && view.mostGroups().orElse(Integer.MAX_VALUE) <= Bundle.MAX_CONSTANTS;
     }
 
     void steer(Steer steer) {
@@ -76,6 +84,11 @@ final class SendPolicy {
     /** The hub's send thresholds, with that one in place of what the queries demand. */
     List<SendThreshold> sievesWith(SendThreshold own) {
         return Stream.concat(sieves.stream(), Stream.of(own)).toList();
+    }
+
+    /** Whether every report has all its groups, as it must for a bundle: each member's few groups would cross if it were alone. */
+    boolean isShortListing() {
+        return isShortListing;
     }
 
     boolean listsAll() {

@@ -26,6 +26,7 @@ import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.uplink.BandedHistograms.Cell;
+import skycube.wire.Bundle;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report.Block;
@@ -473,7 +474,7 @@ final class WindowOutbox {
     }
 
     private int groupsWithin(double cells) {
-        return (int) Math.max(1, cells / withholding.cellsPerGroup());
+        return (int) Math.max(policy.isShortListing() ? Bundle.MAX_CONSTANTS : 1, cells / withholding.cellsPerGroup());
     }
 
     private int[] takeGrownRows(double cells) {

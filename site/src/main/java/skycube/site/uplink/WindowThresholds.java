@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.ViewShape;
+import skycube.wire.Bundle;
 import skycube.wire.SendThreshold;
 
 /**
@@ -109,8 +110,12 @@ final class WindowThresholds {
     /** One group's histogram costs more than a cap, so even that is withheld if all that the hub wants is a cap on its high values. */
     boolean areFew(int groups) {
         List<SendThreshold> wished = policy.sieves(true);
-        return groups <= WindowOutbox.FEW_GROUPS
+        return groups <= fewGroups()
                 && (wished.isEmpty() || wished.stream().anyMatch(threshold -> threshold.measure() < shape.width()));
+    }
+
+    private int fewGroups() {
+        return policy.isShortListing() ? Bundle.MAX_CONSTANTS : WindowOutbox.FEW_GROUPS;
     }
 
     /** In a flooded window no threshold passes a single record, and a listing gets only the heavy groups. */
@@ -124,9 +129,7 @@ final class WindowThresholds {
     }
 
     private boolean passesTooMany(SendThreshold threshold) {
-        if (!isLimited()
-                || (withheld().groups() <= WindowOutbox.FEW_GROUPS
-                        && !withheld().isSummarized())) {
+        if (!isLimited() || (withheld().groups() <= fewGroups() && !withheld().isSummarized())) {
             return false;
         }
         if (threshold.equals(SendThreshold.OPEN)) {

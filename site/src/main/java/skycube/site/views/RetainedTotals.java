@@ -28,9 +28,9 @@ import skycube.site.RollUpCopySource;
  */
 final class RetainedTotals {
     private record Need(SiteSpecializedView view, ViewDemand demand) {
+        /** A demand's end does not count, since a hub that loses its bundles asks for the members' own views again. */
         boolean overlaps(Span span) {
-            WindowSeries windows = demand.windows().endingAfter(span.start());
-            return windows.first() < Math.min(span.end(), demand.until());
+            return demand.windows().endingAfter(span.start()).first() < span.end();
         }
 
         boolean isInMinutes() {

@@ -19,6 +19,7 @@ import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.asks.PercentileBandPlanner;
 import skycube.hub.asks.RefinementRound;
 import skycube.hub.evidence.BoundsMerger;
+import skycube.hub.evidence.BundleSlice;
 import skycube.hub.evidence.CoarseGroupBounds;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SiteTotals;
@@ -72,6 +73,10 @@ public final class Evaluation {
     private final long[] totals;
     private final long cells;
     private final boolean pressed;
+
+    /** The sites send all of a bundle unasked, so its members steer nothing. */
+    private final boolean isBundled;
+
     private final Optional<Hold> holdOnFinal;
     private @Nullable Conclusion conclusion;
 
@@ -79,6 +84,7 @@ public final class Evaluation {
             PendingAnswer pending,
             Schema schema,
             NumberedKeySet keys,
+            Optional<BundleSlice> slice,
             WindowSites windowSites,
             Optional<Hold> holdOnFinal) {
         this.holdOnFinal = holdOnFinal;
@@ -86,19 +92,25 @@ public final class Evaluation {
         this.windowSites = windowSites;
 
         plan = pending.sharedPlan().plan();
-        evidence = new BoundsMerger(plan, keys, windowSites.contributions());
+        isBundled = slice.isPresent();
+        evidence = slice.map(rows -> new BoundsMerger(plan, rows, windowSites.contributions()))
+                .orElseGet(() -> new BoundsMerger(plan, keys, windowSites.contributions()));
         // A ranking or a filter does not show the tail, so it has no use for the tail's totals.
-        rollups = plan.listsAll()
+        rollups = plan.listsAll() && !isBundled
                 ? CoarseGroupBounds.of(schema, plan, pending.sharedPlan().rolledUp(), keys, windowSites.contributions())
                 : Optional.empty();
         coverage = new AnswerCoverageList(pending, windowSites, rollups.isPresent());
-        revision =
-                AnswerProvenance.of(pending.window(), windowSites.contributions(), pending.sharedPlan()::newestLossAt);
+        revision = AnswerProvenance.of(
+                        pending.window(), windowSites.contributions(), pending.sharedPlan()::newestLossAt)
+                .inBundle(slice.map(rows -> rows.digest(pending.windowId().view(), windowSites.contributions()))
+                        .orElse(0L));
         totals = OpenWindowSteering.totalsOf(plan, windowSites.contributions());
-        cells = keys.size() * (rollups.isPresent() ? 4L : 2L)
-                + windowSites.contributions().stream()
-                        .mapToLong(Evaluation::cellsOf)
-                        .sum();
+        cells = isBundled
+                ? 0
+                : keys.size() * (rollups.isPresent() ? 4L : 2L)
+                        + windowSites.contributions().stream()
+                                .mapToLong(Evaluation::cellsOf)
+                                .sum();
         pressed = windowSites.contributions().stream().anyMatch(SiteContribution::isPressed);
     }
 
@@ -106,9 +118,10 @@ public final class Evaluation {
             PendingAnswer pending,
             Schema schema,
             WindowSnapshot snapshot,
+            Optional<BundleSlice> slice,
             WindowSites windowSites,
             Optional<Hold> holdOnFinal) {
-        return new Evaluation(pending, schema, snapshot.keys(), windowSites, holdOnFinal);
+        return new Evaluation(pending, schema, snapshot.keys(), slice, windowSites, holdOnFinal);
     }
 
     PendingAnswer pending() {
@@ -142,7 +155,7 @@ public final class Evaluation {
     }
 
     private Conclusion workOut() {
-        Result result = evidence.evaluate(totals);
+        Result result = evidence.evaluate(isBundled ? null : totals);
         boolean exact = result.exact();
         boolean isLast = holdOnFinal.isEmpty() && exact;
         boolean isFinal = isLast && result.listing().orElseThrow().listedKeyBytes() <= MAX_KEY_BYTES_AT_ONCE;
@@ -169,12 +182,12 @@ public final class Evaluation {
                 isFinal ? List.of() : windowSites.withoutRecords());
 
         DecidingGroups deciding =
-                isFinal ? DecidingGroups.NONE : DecidingGroups.of(plan, evidence.groups(), result, totals);
+                isFinal || isBundled ? DecidingGroups.NONE : DecidingGroups.of(plan, evidence.groups(), result, totals);
         return new Conclusion(
                 new AnswerVersion(
                         answer,
                         revision,
-                        !plan.listsAll() && deciding.candidates().length == 0 && hasExactRows(result),
+                        !plan.listsAll() && !isBundled && deciding.candidates().length == 0 && hasExactRows(result),
                         windowSites.open().staleSince(plan),
                         windowSites.open().freshness()),
                 result,
@@ -192,14 +205,18 @@ public final class Evaluation {
 
     /** Whether filters of the sites' keys could make it final, should a site decline to send them all. */
     boolean canUseFilters(Conclusion conclusion) {
-        return windowSites.isSettled() && RefinementRound.canUseFilters(plan, evidence, conclusion.result);
+        return !isBundled
+                && windowSites.isSettled()
+                && RefinementRound.canUseFilters(plan, evidence, conclusion.result);
     }
 
     /** By site. */
     Map<String, OpenWindowSteering.Wish> wishes(
             Conclusion conclusion, OpenWindowSteering.Haste haste, OpenWindowSteering.Gate gate) {
-        return OpenWindowSteering.of(
-                pending.windowId(), plan, evidence, conclusion.result, conclusion.deciding, haste, gate);
+        return isBundled
+                ? Map.of()
+                : OpenWindowSteering.of(
+                        pending.windowId(), plan, evidence, conclusion.result, conclusion.deciding, haste, gate);
     }
 
     /** It changes the plan's bands, so workers must not call it. */
@@ -234,7 +251,8 @@ public final class Evaluation {
     Map<String, Ask> asks(
             Conclusion conclusion, boolean sharpen, boolean overflows, Optional<Map<String, Ask>> forMerge) {
         var asks = new TreeMap<String, Ask>();
-        if (windowSites.isSettled() && !conclusion.result.exact() && forMerge.isEmpty()) {
+        boolean needsMore = windowSites.isSettled() && !conclusion.result.exact() && forMerge.isEmpty();
+        if (needsMore && !isBundled) {
             asks.putAll(RefinementRound.of(
                     pending.windowId(),
                     plan,
@@ -245,14 +263,7 @@ public final class Evaluation {
         } else if (conclusion.deciding.blur() != DecidingGroups.Blur.NONE && !plan.listsAll()) {
             asks.putAll(RefinementRound.namesOnly(pending.windowId(), plan, evidence, conclusion.deciding));
         }
-        var opening = new Ask(
-                pending.windowId().view(),
-                pending.window(),
-                true,
-                plan.listsAll() ? List.of(SendThreshold.OPEN) : List.of(),
-                List.of(),
-                List.of());
-        windowSites.unheard().forEach(site -> asks.put(site, opening));
+        windowSites.unheard().forEach(site -> asks.put(site, askForAll(site, true)));
         Map<String, Ask> large = overflows
                 ? RefinementRound.largeGroups(pending.windowId(), plan, evidence, conclusion.deciding)
                 : Map.of();
@@ -261,22 +272,22 @@ public final class Evaluation {
                 asks.put(contribution.site(), names);
             } else if (forMerge.isPresent() && contribution.isComplete()) {
                 asks.compute(contribution.site(), (site, _) -> forMerge.get().get(site));
-            } else if (sharpen && contribution.caps() != null) {
-                asks.put(
-                        contribution.site(),
-                        new Ask(
-                                opening.view(),
-                                opening.window(),
-                                false,
-                                List.of(SendThreshold.OPEN),
-                                List.of(),
-                                List.of()));
+            } else if ((sharpen || (needsMore && isBundled && contribution.isComplete()))
+                    && contribution.caps() != null) {
+                asks.put(contribution.site(), askForAll(contribution.site(), false));
             } else if (!contribution.isComplete()) {
                 asks.compute(
-                        contribution.site(), (site, _) -> windowSites.open().mustBeAsked(site) ? opening : null);
+                        contribution.site(),
+                        (site, _) -> windowSites.open().mustBeAsked(site) ? askForAll(site, true) : null);
             }
         }
         return asks;
+    }
+
+    /** @param isOpening whether the site has to begin the window. A ranking then leaves it to the site which groups come first */
+    private Ask askForAll(String site, boolean isOpening) {
+        List<SendThreshold> all = !isOpening || plan.listsAll() || isBundled ? List.of(SendThreshold.OPEN) : List.of();
+        return new Ask(pending.viewAt(site), pending.window(), isOpening, all, List.of(), List.of());
     }
 
     /** A reader's cursor into a top 100 must not keep a flood's groups alive. */

@@ -61,6 +61,9 @@ public final class EvaluationBudget {
         SharedPlan sharedPlan = pending.sharedPlan();
         long slotBytes = SLOT_BYTES
                 * (sharedPlan.shape().width() + sharedPlan.plan().percentiles().size());
+        if (pending.isBundled()) {
+            return 0; // It copies a few rows, however many the bundle has.
+        }
         long keys = snapshot.keys().size();
         long finalBytes =
                 snapshot.isOpen() ? 0 : Math.min(snapshot.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);

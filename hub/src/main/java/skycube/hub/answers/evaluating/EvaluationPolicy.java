@@ -51,7 +51,7 @@ public final class EvaluationPolicy {
         if (pending.window().end() <= hub.time()) {
             return areSealsComing(pending, hub) ? Urgency.NONE : Urgency.ANSWER;
         }
-        boolean steers = !pending.sharedPlan().plan().listsAll()
+        boolean steers = !(pending.sharedPlan().plan().listsAll() || pending.isBundled())
                 || ledger.snapshotOf(pending.windowId()).withholds();
         return steers ? Urgency.STEERING : Urgency.NONE;
     }

@@ -183,6 +183,7 @@ public final class Evaluator {
                 pending,
                 hub.fleet().present().schema(),
                 snapshot,
+                sitesFinder.sliceOf(pending, snapshot),
                 windowSites,
                 publisher.holdOn(pending, windowSites, hub));
         if (evaluation.isCheap()) {

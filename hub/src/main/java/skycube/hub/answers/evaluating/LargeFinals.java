@@ -60,6 +60,8 @@ public final class LargeFinals {
         if (message instanceof Declined declined) {
             plans.ofView(declined.view()).forEach(plan -> plan.onPaneUnattainable(declined.window()));
             pendingOf(new WindowId(declined.view(), declined.window()))
+                    // A bundle is declined only while its site is short of memory, and is asked for again.
+                    .filter(pending -> !pending.isBundled())
                     .filter(pending -> !pending.merge().isNeeded() && reliesOn(pending, way.site(), declined))
                     .forEach(PendingAnswer::onDeclined);
         } else {

@@ -14,6 +14,8 @@ import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.windows.PaneSnapshot;
 import skycube.hub.answers.windows.PendingAnswer;
+import skycube.hub.answers.windows.SharedPlan;
+import skycube.hub.evidence.BundleSlice;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowId;
@@ -37,12 +39,27 @@ public final class WindowSitesFinder {
     }
 
     WindowSnapshot snapshotOf(PendingAnswer pending) {
-        return ledger.snapshotOf(pending.windowId(), pending.sharedPlan().shape());
+        WindowId id = pending.windowId();
+        return ledger.snapshotOf(id, pending.sharedPlan().reportedViews().shapeOf(id.view()));
+    }
+
+    /** Present if the window is answered from a bundle, whose snapshot that is. */
+    Optional<BundleSlice> sliceOf(PendingAnswer pending, WindowSnapshot snapshot) {
+        SharedPlan plan = pending.sharedPlan();
+        return plan.reportedViews()
+                .member()
+                .filter(_ -> pending.isBundled())
+                .map(member -> new BundleSlice(
+                        plan.plan().view(), member, snapshot, ledger.snapshotOf(pending.ownWindowId(), plan.shape())));
     }
 
     /** @param leftOut see {@link CountedLossNotes#sitesToLeaveOut} */
     WindowSites find(PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut, HubKnowledge hub) {
-        return find(pending, snapshot, site -> contributionOf(site, pending, snapshot, leftOut), hub);
+        Function<SiteLocation, Optional<SiteContribution>> delivered =
+                sliceOf(pending, snapshot).orElse(null) instanceof BundleSlice slice
+                        ? slice::contribution
+                        : snapshot::contribution;
+        return find(pending, snapshot, site -> contributionOf(site, pending, delivered, leftOut), hub);
     }
 
     /** Where the sites are whose totals count in the window. */
@@ -127,9 +144,12 @@ public final class WindowSitesFinder {
 
     /** A site that starts over after a loss stays in the answer, so that its entry can carry the mark. */
     private static Optional<SiteContribution> contributionOf(
-            FleetSite site, PendingAnswer pending, WindowSnapshot snapshot, List<FleetSite> leftOut) {
+            FleetSite site,
+            PendingAnswer pending,
+            Function<SiteLocation, Optional<SiteContribution>> delivered,
+            List<FleetSite> leftOut) {
         SiteLocation place = site.placeAt(pending.window().start());
-        Optional<SiteContribution> part = snapshot.contribution(place);
+        Optional<SiteContribution> part = delivered.apply(place);
         return leftOut.contains(site)
                         || (part.isEmpty() && pending.sharedPlan().startsOver(site.name(), pending.window()))
                 ? Optional.of(SiteContribution.atStartOfLog(place))

@@ -21,8 +21,9 @@ import skycube.hub.ledger.SourceFrames;
  * can tell whether its own answer is at least as good.
  *
  * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
+ * @param bundle 0 if the sites' frames were read under the query's own view. The same frames can tell more under one view than under another
  */
-public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites) {
+public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites, long bundle) {
     /** It has a later history than any log of the site, and none of its records. */
     private static final Knowledge WRITTEN_OFF = new Knowledge(Long.MAX_VALUE, 0, -1, List.of(), 0);
 
@@ -43,7 +44,11 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
     }
 
     public AnswerProvenance(long start, boolean isFinal, Map<String, Knowledge> sites) {
-        this(start, isFinal, SiteProvenanceTable.copyOf(sites));
+        this(start, isFinal, SiteProvenanceTable.copyOf(sites), 0);
+    }
+
+    public AnswerProvenance inBundle(long digest) {
+        return new AnswerProvenance(start, isFinal, sites, digest);
     }
 
     public static AnswerProvenance of(
@@ -60,7 +65,7 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
                             siteTotals == null ? List.of() : siteTotals.sources(),
                             siteTotals == null ? 0 : siteTotals.outdoneSources()));
         }
-        return new AnswerProvenance(window.start(), false, sites);
+        return new AnswerProvenance(window.start(), false, sites, 0);
     }
 
     public static AnswerProvenance ofFinal(Span window) {
@@ -83,10 +88,11 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
                         in.text(),
                         new Knowledge(in.varint(), in.varint(), -1, in.list(() -> SourceFrames.read(in)), 0));
             }
+            long bundle = readBundle(in);
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
             }
-            return new AnswerProvenance(start, isFinal, sites);
+            return new AnswerProvenance(start, isFinal, sites).inBundle(bundle);
         } catch (CorruptException | IllegalArgumentException e) {
             throw new IllegalArgumentException("that is not the revision of an answer", e);
         }
@@ -102,7 +108,7 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
         }
         var all = new TreeMap<>(sites);
         writtenOff.forEach(site -> all.put(site, WRITTEN_OFF));
-        return new AnswerProvenance(start, isFinal, all).text();
+        return new AnswerProvenance(start, isFinal, all).inBundle(bundle).text();
     }
 
     public String text() {
@@ -114,7 +120,18 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
                 .varint(known.lossAt)
                 .varint(known.through)
                 .list(known.essential(), source -> source.write(out)));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(writeBundle(out).toArray());
+    }
+
+    /** It comes last, and is left out if it is 0. */
+    ByteWriter writeBundle(ByteWriter out) {
+        return bundle == 0 ? out : out.fixed(bundle);
+    }
+
+    static long readBundle(ByteReader in) {
+        return in.remaining() > 0 ? in.fixed() : 0;
     }
 
     /** That revision without what no longer counts: the sites that are written off, and logs that have been replaced. */
@@ -123,7 +140,7 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
         writtenOff.forEach(owed::remove);
         sites.forEach((site, mine) ->
                 owed.computeIfPresent(site, (_, theirs) -> theirs.lossAt < mine.lossAt ? null : theirs));
-        return new AnswerProvenance(other.start, other.isFinal, owed);
+        return new AnswerProvenance(other.start, other.isFinal, owed).inBundle(other.bundle);
     }
 
     /**
@@ -145,7 +162,7 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
                                 mine.sources,
                                 mine.outdone)
                         : mine));
-        return new AnswerProvenance(start, isFinal, merged);
+        return new AnswerProvenance(start, isFinal, merged, bundle);
     }
 
     public boolean covers(AnswerProvenance other) {
@@ -167,7 +184,9 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
         if (isFinal || !covers(other)) {
             return isFinal;
         }
-        return exact || (isLaterThan(other) && rowsExact) || lacking(other).isEmpty();
+        return exact
+                || (isLaterThan(other) && rowsExact)
+                || (bundle == other.bundle && lacking(other).isEmpty());
     }
 
     /** By site, the sources of a revision that this one covers, wherever it may know less. */

@@ -17,7 +17,7 @@ import skycube.wire.StatelessValueCodec;
  * version of the fleet that goes by. Like values stand together, so those that most sites share are compressed away.
  *
  * <pre>
- * '~' base64(zstd(start sites name* lossAt* through* sources* chain* firstFrame* frames*))
+ * '~' base64(zstd(start sites name* lossAt* through* sources* chain* firstFrame* frames* [bundle]))
  * </pre>
  */
 public final class CompactProvenanceCodec {
@@ -53,7 +53,7 @@ public final class CompactProvenanceCodec {
         sources.forEach(source -> source.chain().write(out));
         sources.forEach(source -> out.varint(source.firstFrame()));
         sources.forEach(source -> out.varint(source.lastFrame() - source.firstFrame()));
-        return StatelessValueCodec.compress(out.toArray());
+        return StatelessValueCodec.compress(revision.writeBundle(out).toArray());
     }
 
     /** @throws CorruptException if the bytes are no revision */
@@ -74,7 +74,7 @@ public final class CompactProvenanceCodec {
                     new AnswerProvenance.Knowledge(
                             lossAt.get(site), through.get(site), -1, column(counts.get(site), sources::next), 0));
         }
-        return new AnswerProvenance(start, false, sites);
+        return new AnswerProvenance(start, false, sites).inBundle(AnswerProvenance.readBundle(in));
     }
 
     private static List<SourceFrames> readSources(long count, ByteReader in) {

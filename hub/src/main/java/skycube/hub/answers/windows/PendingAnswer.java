@@ -4,8 +4,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -46,6 +49,7 @@ public final class PendingAnswer implements WindowFacts {
     private final MergeProgress merge = new MergeProgress();
     private final PeerFinalInquiry inquiry;
     private SiteAsks asks = SiteAsks.NONE;
+    private Set<String> withoutBundle = Set.of();
     private final SteeringChangeFilter steering = new SteeringChangeFilter();
     private Haste haste = Haste.NONE;
 
@@ -102,6 +106,26 @@ public final class PendingAnswer implements WindowFacts {
 
     public WindowId windowId() {
         return new WindowId(sharedPlan.view(window), window);
+    }
+
+    /** The same as {@link #windowId}, unless it is answered from a bundle. */
+    public WindowId ownWindowId() {
+        return new WindowId(sharedPlan.reportedViews().ownIdOf(window), window);
+    }
+
+    public boolean isBundled() {
+        return sharedPlan.view(window) != sharedPlan.reportedViews().ownIdOf(window);
+    }
+
+    /** The view for which to ask that site. */
+    public long viewAt(String site) {
+        return (withoutBundle.contains(site) ? ownWindowId() : windowId()).view();
+    }
+
+    /** The site has let the window's records go before it knew of the bundle. It may have kept the totals of the plan's own view. */
+    void onBundleGone(String site) {
+        withoutBundle = Stream.concat(withoutBundle.stream(), Stream.of(site)).collect(Collectors.toSet());
+        touch();
     }
 
     public WindowId mergedWindowId() {

@@ -13,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
@@ -28,6 +27,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.BundleIndex;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
@@ -35,7 +35,6 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.QueryDefinition;
-import skycube.wire.RegionPeriod;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
 public final class SharedPlan {
@@ -48,10 +47,7 @@ public final class SharedPlan {
     private final PlanWatch watch = new PlanWatch(this);
     private final Plan rolledUp;
 
-    /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
-    private NavigableMap<Long, Long> views;
-
-    private final long ownView;
+    private final ReportedViews views;
     private final String viewText;
     private final Set<String> fieldNames;
     private final ViewShape shape;
@@ -101,7 +97,6 @@ public final class SharedPlan {
             DueQueue<SharedPlan> dueQueue) {
         this.dueQueue = dueQueue;
         panes = byPanes.map(series -> new PaneCache(plan, series.length()));
-        ownView = plan.view().id();
         viewText = plan.view().canonical();
         fieldNames = plan.view().fieldNames();
         this.selections = selections;
@@ -111,7 +106,7 @@ public final class SharedPlan {
         shape = plan.view().shape();
         finalsMillis = fleet.finalsMillis();
         selection = selections.of(plan, fleet);
-        views = viewsUnder(fleet);
+        views = new ReportedViews(plan, panes.isEmpty(), fleet);
         groupsByLocation = !plan.groupBy().equals(plan.view().keys());
         usualPanels = groupsByLocation ? countPanels(selection.sites(), 0) : 1;
     }
@@ -123,11 +118,9 @@ public final class SharedPlan {
     void onFleet(Fleet fleet) {
         finalsMillis = fleet.finalsMillis();
         SiteSelection covered = selections.of(plan, fleet);
-        NavigableMap<Long, Long> ids = viewsUnder(fleet);
-        boolean hasChanged = !covered.sites().equals(selection.sites()) || !ids.equals(views);
+        boolean hasChanged = views.onFleet(fleet) || !covered.sites().equals(selection.sites());
         selection = covered;
         usualPanels = groupsByLocation ? countPanels(covered.sites(), 0) : 1;
-        views = ids;
         if (hasChanged) {
             panes.ifPresent(PaneCache::clear);
             pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
@@ -135,12 +128,20 @@ public final class SharedPlan {
         }
     }
 
-    private NavigableMap<Long, Long> viewsUnder(Fleet fleet) {
-        var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, ownView));
-        if (plan.usesRegion()) {
-            RegionPeriod.allOf(fleet).forEach(period -> ids.put(period.from(), period.idOf(plan.view())));
-        }
-        return ids;
+    /** A window that is open changes its view only if this hub has gone back to an old disk, or was removed. */
+    void setBundles(List<BundleIndex.Entry> newestFirst) {
+        Map<PendingAnswer, WindowId> before = new LinkedHashMap<>();
+        pendingAnswers.values().forEach(pending -> before.put(pending, pending.windowId()));
+        views.setBundles(newestFirst);
+        before.forEach((pending, id) -> {
+            if (!pending.windowId().equals(id)) {
+                pending.onFleetChanged();
+            }
+        });
+    }
+
+    public ReportedViews reportedViews() {
+        return views;
     }
 
     public SiteSelection selection() {
@@ -153,7 +154,7 @@ public final class SharedPlan {
 
     /** The id of its view, as the plan has it. */
     long ownView() {
-        return ownView;
+        return views.ownId();
     }
 
     String viewText() {
@@ -179,26 +180,16 @@ public final class SharedPlan {
 
     /** The id under which sites report that window. */
     public long view(Span window) {
-        return views.floorEntry(window.start()).getValue();
+        return views.idOf(window);
     }
 
     /** The view's own id, and each under which sites report it or its exact values. */
     Set<Long> views() {
-        var ids = new TreeSet<>(views.values());
-        ids.add(ownView);
-        if (hasPercentiles()) {
-            views.values().forEach(view -> ids.add(ExactPercentileView.idOf(view)));
-        }
-        return ids;
+        return views.ids();
     }
 
     public ViewShape shape() {
         return shape;
-    }
-
-    /** @param view one of its {@link #views} */
-    ViewShape shapeOf(long view) {
-        return view == ownView || views.containsValue(view) ? shape : mergedShape();
     }
 
     public boolean hasPercentiles() {
@@ -216,6 +207,7 @@ public final class SharedPlan {
 
     boolean restsOn(WindowId windowId) {
         return view(windowId.window()) == windowId.view()
+                || views.ownIdOf(windowId.window()) == windowId.view()
                 || mergedWindowId(windowId.window()).equals(windowId);
     }
 
@@ -470,7 +462,12 @@ public final class SharedPlan {
     }
 
     /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
-    public void onGone(String site, Span window) {
+    public void onGone(String site, WindowId id) {
+        Span window = id.window();
+        if (id.view() != views.ownIdOf(window) && views.member().isPresent()) {
+            Optional.ofNullable(pendingAnswers.get(window)).ifPresent(pending -> pending.onBundleGone(site));
+            return;
+        }
         onPaneUnattainable(window);
         if (restsOn(site, window) && pendingAnswers.get(window) instanceof PendingAnswer pending) {
             pending.inquiry().onExpiredAt(site);

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,12 +29,14 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.BundleIndex;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.sql.BundleMember;
 import skycube.sql.Plan;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
@@ -48,8 +51,12 @@ public final class SharedPlans implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
     private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
 
-    /** @param reportedAs the ids under which sites report the view */
-    public record PartView(Plan plan, long id, Set<Long> reportedAs) {}
+    /** @param shares by each id under which sites report the view, the part of that one's cost that falls to it */
+    public record PartView(Plan plan, long id, Map<Long, Double> shares) {
+        public Set<Long> reportedAs() {
+            return shares.keySet();
+        }
+    }
 
     private final Store store;
     private final FinalAnswerStore finals;
@@ -74,6 +81,7 @@ public final class SharedPlans implements KnownViews {
     private ParkedRangesMapping storedRanges;
     private long newQueriesFrom = Long.MAX_VALUE;
     private long expiredBy;
+    private Function<BundleMember, List<BundleIndex.Entry>> bundlesOf = _ -> List.of();
     private BiConsumer<LiveQueryState, Schema> migration = (_, _) -> {};
 
     public SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
@@ -89,6 +97,22 @@ public final class SharedPlans implements KnownViews {
     /** It is run once for each query whose progress was stored by a release without nulls. */
     public void setMigration(BiConsumer<LiveQueryState, Schema> next) {
         migration = next;
+    }
+
+    /** @param next gives this hub's bundles that have a member, newest first */
+    public void setBundles(Function<BundleMember, List<BundleIndex.Entry>> next) {
+        bundlesOf = next;
+        for (SharedPlan plan : all()) {
+            if (!bundlesOf(plan).equals(plan.reportedViews().bundles())) {
+                unindex(plan);
+                plan.setBundles(bundlesOf(plan));
+                index(plan);
+            }
+        }
+    }
+
+    private List<BundleIndex.Entry> bundlesOf(SharedPlan plan) {
+        return plan.reportedViews().member().map(bundlesOf).orElse(List.of());
     }
 
     public Collection<SharedPlan> all() {
@@ -134,7 +158,9 @@ public final class SharedPlans implements KnownViews {
     @Override
     public Optional<ViewShape> shapeOf(long view) {
         List<SharedPlan> plans = ofView(view);
-        return plans.isEmpty() ? Optional.empty() : Optional.of(plans.getFirst().shapeOf(view));
+        return plans.isEmpty()
+                ? Optional.empty()
+                : Optional.of(plans.getFirst().reportedViews().shapeOf(view));
     }
 
     @Override
@@ -150,8 +176,12 @@ public final class SharedPlans implements KnownViews {
                 && ofView(view).stream().noneMatch(plan -> plan.watch().isSettled());
     }
 
+    /** The members of a bundle count as one. */
     public int views() {
-        return (int) all().stream().map(SharedPlan::ownView).distinct().count();
+        return (int) all().stream()
+                .map(plan -> plan.reportedViews().newestId())
+                .distinct()
+                .count();
     }
 
     public Optional<LiveQueryState> query(QueryDefinition definition) {
@@ -162,7 +192,8 @@ public final class SharedPlans implements KnownViews {
     public Optional<PartView> viewOf(QueryDefinition definition) {
         return query(definition)
                 .map(LiveQueryState::sharedPlan)
-                .map(shared -> new PartView(shared.plan(), shared.ownView(), shared.views()));
+                .map(shared -> new PartView(
+                        shared.plan(), shared.ownView(), shared.reportedViews().shares()));
     }
 
     /** The views of all that query's parts. Any thread may ask. */
@@ -182,6 +213,7 @@ public final class SharedPlans implements KnownViews {
 
     public List<QueryDefinition> usersOf(long view) {
         return ofView(view).stream()
+                .filter(sharedPlan -> sharedPlan.ownView() == view)
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
                 .map(LiveQueryState::definition)
                 .toList();
@@ -375,6 +407,7 @@ public final class SharedPlans implements KnownViews {
         SharedPlan sharedPlan = byPlan.computeIfAbsent(
                 plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, dueQueue));
         if (sharedPlan.queries().isEmpty()) {
+            sharedPlan.setBundles(bundlesOf(sharedPlan));
             index(sharedPlan);
         }
         if (mayHaveOtherFinals) {
@@ -450,6 +483,16 @@ public final class SharedPlans implements KnownViews {
                         byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan));
     }
 
+    private void unindex(SharedPlan sharedPlan) {
+        shrunkViews.addAll(sharedPlan.views());
+        sharedPlan
+                .views()
+                .forEach(view -> byView.computeIfPresent(
+                        view,
+                        (_, sharedPlans) ->
+                                sharedPlans.remove(sharedPlan) && sharedPlans.isEmpty() ? null : sharedPlans));
+    }
+
     private void remove(LiveQueryState query) {
         SharedPlan sharedPlan = query.sharedPlan();
         queries.remove(query.definition().id());
@@ -467,12 +510,7 @@ public final class SharedPlans implements KnownViews {
         }
         if (sharedPlan.queries().isEmpty()) {
             byPlan.remove(sharedPlan.plan().fingerprint());
-            sharedPlan
-                    .views()
-                    .forEach(view -> byView.computeIfPresent(
-                            view,
-                            (_, sharedPlans) ->
-                                    sharedPlans.remove(sharedPlan) && sharedPlans.isEmpty() ? null : sharedPlans));
+            unindex(sharedPlan);
         }
     }
 

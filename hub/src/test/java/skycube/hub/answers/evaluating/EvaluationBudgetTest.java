@@ -111,7 +111,12 @@ final class EvaluationBudgetTest {
         var windowSites = new WindowSites(1, contribution.stream().toList());
         pending.schedule().onBegun();
         AnswerVersion shown = Evaluation.gather(
-                        pending, Schema.CDN, snapshot, windowSites, Optional.of(new Hold(Hold.Reason.SITES_REPORTING)))
+                        pending,
+                        Schema.CDN,
+                        snapshot,
+                        Optional.empty(),
+                        windowSites,
+                        Optional.of(new Hold(Hold.Reason.SITES_REPORTING)))
                 .conclude()
                 .shown();
         pending.onEvaluated(shown, windowSites, Blur.NONE, LinkConditions.UNKNOWN, 0, new MadeUpKnowledge().build());

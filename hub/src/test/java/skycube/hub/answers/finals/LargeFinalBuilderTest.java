@@ -156,6 +156,7 @@ final class LargeFinalBuilderTest {
                         asked,
                         Schema.CDN,
                         windowStore.synced().snapshotOf(asked.windowId()),
+                        Optional.empty(),
                         windowSites("fra", "gru"),
                         Optional.empty())
                 .conclude()
@@ -186,6 +187,7 @@ final class LargeFinalBuilderTest {
                         pending,
                         Schema.CDN,
                         windowStore.synced().snapshotOf(pending.windowId()),
+                        Optional.empty(),
                         windowSites("fra"),
                         Optional.empty())
                 .conclude();
@@ -363,6 +365,7 @@ final class LargeFinalBuilderTest {
                                 pending,
                                 Schema.CDN,
                                 windowStore.synced().snapshotOf(pending.windowId()),
+                                Optional.empty(),
                                 windowSites("fra"),
                                 Optional.empty())
                         .conclude()

@@ -38,7 +38,7 @@ public record LoggedRequest(
                 : new LoggedRequest(time, place, domain, parent, path, section, status, bytes, latency, sealedBefore);
     }
 
-    Object get(String column) {
+    public Object get(String column) {
         return switch (column) {
             case "domain" -> domain;
             case "parent_domain" -> parent;

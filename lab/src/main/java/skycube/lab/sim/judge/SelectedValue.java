@@ -66,7 +66,7 @@ public enum SelectedValue {
         return compareTo(ERROR_BYTES) <= 0;
     }
 
-    boolean isPercentile() {
+    public boolean isPercentile() {
         return sql.matches("(percentile|quantile|median).*");
     }
 
