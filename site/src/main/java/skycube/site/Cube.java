@@ -72,6 +72,14 @@ public interface Cube {
         return false;
     }
 
+    /** Whether another node is known to lead. */
+    default boolean isFollowing() {
+        return false;
+    }
+
+    /** A follower totals no view, and so has none in its cuts, unless it is kept awake. */
+    default void keepAwake(boolean isWanted) {}
+
     /** The newest position that the log has told. On a busy node a cut is behind it. */
     long logPosition();
 

@@ -11,6 +11,9 @@ public enum Feature {
     /** The hubs tell the sites which views are watched, by {@link FlowMessage.Watched}, and the sites report all others less. */
     UNWATCHED_VIEWS(10),
 
+    /** A pane has bounds on each of its large chunks. */
+    PANE_BOUNDS(10),
+
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
     STORED_PARKED_RANGES(10),
 

@@ -125,6 +125,7 @@ final class SiteNode {
         cube.evaluateWith(
                 new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS), expressionOwners));
         cube.followSchema(schema);
+        cube.followFleet(() -> opened.join().catalog().fleet());
         cube.announceLoadsWith(loop::wake);
         appliedPosition = new AppliedPositionTracker(cube);
         log = ReplicatedLog.open(logConfig());
@@ -166,13 +167,20 @@ final class SiteNode {
             cube.freeDisk(disk.bytesToFree());
         });
         repeat("rehearsal", Duration.ofMillis(500), rehearser(uplinkParts)::poll);
+        var takeovers = new TakeoverRehearsalSchedule(TakeoverRehearsalSchedule::busyShareOfCores, new SecureRandom());
+        repeat(
+                "takeover",
+                Duration.ofSeconds(1),
+                () -> uplink.setRehearsing(
+                        takeovers.isDue(cube.isFollowing() ? catalog.demands().size() : 0, cube.logPosition())));
         var earlyRecords = new EarlyRecordsReporter(span -> log.records().slices(span), LOG::error);
         repeat("early-records", Duration.ofSeconds(10), () -> earlyRecords.check(member().since()));
+        repeat("leader", PAUSE, () -> cube.follow(log.leadersPanes()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             log.note(uplink.checksOfLog(log.hubCheckResults(), log.figures().sealedBefore()));
             log.onStartFollowed(uplink.followedStart());
-            cube.follow(log.leadersPanes());
+
             if (!catalog.isBehind() && log.health().role() != SiteLog.Role.NOT_SERVING) {
                 log.awaitChange(QUIET_PAUSE);
             }

@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.lab.sim.world.Bottleneck;
@@ -63,6 +64,8 @@ final class FaultInjector {
                         .filter(node -> node != leader(fault))
                         .limit(1)
                         .toList());
+            case SLOW_LOADS -> setAtEachNode(fault, SimulatedNode::setCostOfARead, fault.amount(), 0);
+            case REHEARSALS -> setAtEachNode(fault, SimulatedNode::setRehearsing, true, false);
             case KILL_SITE -> kill(site(fault).nodes());
             // Always the same node, since a site is only promised to withstand one wrong clock.
             case NODE_CLOCK -> skew(site(fault).nodes().getFirst().machine(), fault.amount());
@@ -85,6 +88,12 @@ final class FaultInjector {
                 cutMachines(
                         List.of(leader(fault).machine()), List.of(hubMachines().get(fault.amount())));
         };
+    }
+
+    private <T> Runnable setAtEachNode(Fault fault, BiConsumer<SimulatedNode, T> setter, T during, T after) {
+        List<SimulatedNode> nodes = site(fault).nodes();
+        nodes.forEach(node -> setter.accept(node, during));
+        return () -> nodes.forEach(node -> setter.accept(node, after));
     }
 
     private List<SimulatedProcess> hubMachines() {

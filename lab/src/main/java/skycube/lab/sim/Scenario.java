@@ -88,6 +88,18 @@ public record Scenario(
                 actions);
     }
 
+    /** Until the last fault ends, loads take time at every site, and the followers of every other site rehearse. */
+    Scenario withSlowTakeovers() {
+        long end = faults.stream().mapToLong(Fault::to).max().orElse(VirtualTimeScheduler.EPOCH);
+        int seconds = (int) ((end - VirtualTimeScheduler.EPOCH) / 1_000);
+        Scenario next = this;
+        for (int site = 0; site < sites; site++) {
+            next = next.with(Fault.Kind.SLOW_LOADS, site, 0, seconds, 5_000);
+            next = site % 2 == 0 ? next.with(Fault.Kind.REHEARSALS, site, 0, seconds, 0) : next;
+        }
+        return next;
+    }
+
     ClusterLayout layout() {
         List<String> hubs = List.of("east", "west");
         return new ClusterLayout(

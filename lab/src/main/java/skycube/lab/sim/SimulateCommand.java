@@ -85,6 +85,12 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--bundles", description = "Adds families of queries that differ in a constant, and come and go.")
     private boolean bundles;
 
+    // Finds bugs in what a new leader reports while it loads. It is off so that recorded seeds keep their faults. Turn
+    // it on
+    // after a change to loads or to a chain's start. See journal/decisions/failover.md.
+    @Option(names = "--takeovers", description = "Makes loads take time, and has followers rehearse taking over.")
+    private boolean takeovers;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -173,7 +179,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         Scenario asked = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
         Scenario bundled = bundles ? BundleScenarios.in(asked) : asked;
         Scenario read = visits ? ReaderVisits.in(bundled) : bundled;
-        Scenario scenario = absences ? AbsenceScenarios.in(read) : read;
+        Scenario absent = absences ? AbsenceScenarios.in(read) : read;
+        Scenario scenario = takeovers ? absent.withSlowTakeovers() : absent;
         if (trace) {
             System.out.println(scenario);
         }

@@ -276,7 +276,11 @@ public final class ReplicatedLog implements SiteLog {
 
     /** The leader's pane files. Present while another node leads and this one has caught up with it. */
     public Optional<PaneCopySource> leadersPanes() {
-        return parts.recovery.caughtUp().flatMap(parts.recovery::leader).map(PaneCopySource.class::cast);
+        return parts.recovery
+                .caughtUp()
+                .filter(raft -> !raft.hasLeaderHungUp())
+                .flatMap(parts.recovery::leader)
+                .map(PaneCopySource.class::cast);
     }
 
     /** Whether the node has caught up, so that it may lack nothing but a leader. */

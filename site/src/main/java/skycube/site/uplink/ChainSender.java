@@ -166,6 +166,12 @@ final class ChainSender {
         }
     }
 
+    void standBy(boolean mayRehearse, Now now) {
+        if (running == null) {
+            reports.standBy(mayRehearse, now);
+        }
+    }
+
     void passOnDemands(Now now) {
         if (running != null) {
             SortedMap<Long, List<ViewDemand>> byView =

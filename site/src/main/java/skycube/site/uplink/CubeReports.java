@@ -14,16 +14,23 @@ import skycube.wire.TailMessage.TailRequest;
 public final class CubeReports implements ReportSource {
     private final Uplink.Parts parts;
     private final SiteSchema schema;
+    private final StandbyFrames standby;
     private SortedMap<Long, List<ViewDemand>> demands = new TreeMap<>();
 
     public CubeReports(Uplink.Parts parts) {
         this.parts = parts;
         schema = new SiteSchema(parts.layout().schema(), parts.catalog()::catalog);
+        standby = new StandbyFrames(parts, schema);
     }
 
     @Override
     public FrameSource beginFrames(Now now) {
-        return new FrameScheduler(parts, schema, now);
+        return standby.take().orElseGet(() -> new FrameScheduler(parts, schema, now));
+    }
+
+    @Override
+    public void standBy(boolean mayRehearse, Now now) {
+        standby.poll(mayRehearse, now);
     }
 
     @Override

@@ -35,6 +35,14 @@ public final class DryRunFrameScheduler {
         scheduler.demand(ChainSender.byView(demands), now);
     }
 
+    DryRunFrameScheduler(FrameScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    FrameScheduler scheduler() {
+        return scheduler;
+    }
+
     /** Builds the next frame, if there is anything to say, and returns how many bytes it has. */
     public int buildFrame(Now now) {
         scheduler.poll(_ -> {}, now);

@@ -107,6 +107,11 @@ final class FrameScheduler implements FrameSource {
     private long creditBytes = Long.MAX_VALUE;
     private long hubWaitMillis;
 
+    private boolean hasLoadedAhead;
+
+    /** No frame is built at an earlier cut, since the last leader may have reported up to here. */
+    private long leastPosition;
+
     /** For a schema that does not grow. */
     FrameScheduler(Uplink.Parts parts, Now now) {
         this(parts, parts.layout()::schema, now);
@@ -197,6 +202,23 @@ final class FrameScheduler implements FrameSource {
         channels.dropIdle(now);
     }
 
+    /** Begins to load the open windows, as soon as the cube has the views. Call it before any frame, until it returns true. */
+    boolean loadAhead(Now now) {
+        if (!hasLoadedAhead) {
+            takeCut(now);
+            hasLoadedAhead = !cut.increments().isEmpty();
+            if (hasLoadedAhead) {
+                channels.changeAll(channel -> channel.loadAhead(cut, now));
+            }
+        }
+        return hasLoadedAhead;
+    }
+
+    void reportNothingBefore(long position) {
+        leastPosition = position;
+        cutAt = Now.LONG_AGO;
+    }
+
     /** Both hubs read every frame, so the one with less room decides. */
     @Override
     public void heed(List<FlowControl> outlooks, Now now) {
@@ -245,6 +267,11 @@ final class FrameScheduler implements FrameSource {
         timer.beginFrame();
         boolean resumes = !due.isEmpty();
         if (!resumes && !ranOutOfTime && isCutWanted(now)) {
+            takeCut(now);
+            if (cut.position() < leastPosition) {
+                cutAt = Now.LONG_AGO;
+                return Optional.empty();
+            }
             beginRound(bytesPerSecond, now);
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
@@ -323,11 +350,14 @@ final class FrameScheduler implements FrameSource {
                 || (now.since(cutAt) >= CUT_GAP_MILLIS && channels.isAnyDue(now));
     }
 
-    private void beginRound(long bytesPerSecond, Now now) {
+    private void takeCut(Now now) {
         cut = parts.cube().cut();
         cutAt = now.elapsed();
-        timer.beginRound(cutAgeMillis(now));
         channels.onCut(cut, now);
+    }
+
+    private void beginRound(long bytesPerSecond, Now now) {
+        timer.beginRound(cutAgeMillis(now));
         if (isStartingOver) {
             isStartingOver = false;
             channels.changeAll(channel -> channel.startOver(cut, timer::hasMergeTime, now));

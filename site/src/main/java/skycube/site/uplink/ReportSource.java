@@ -12,6 +12,13 @@ public interface ReportSource {
     /** The frames of a chain that owes nothing to an earlier one. */
     FrameSource beginFrames(Now now);
 
+    /**
+     * Call it while no chain is running, so that the next can be readied.
+     *
+     * @param mayRehearse whether a follower should practise taking over
+     */
+    default void standBy(boolean mayRehearse, Now now) {}
+
     /** Says which views there are to load tails of, by their ids on the link. */
     void demand(SortedMap<Long, List<ViewDemand>> byView);
 

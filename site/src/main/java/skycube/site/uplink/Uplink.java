@@ -144,6 +144,7 @@ public final class Uplink implements Endpoint {
     private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
     private volatile OldestNeededTimes needs = OldestNeededTimes.UNKNOWN;
     private volatile boolean knowsAllQueries;
+    private volatile boolean mayRehearse;
     private volatile long sealedBefore;
     private volatile long regionsKnownThrough;
     private volatile Optional<String> schemaConflict = Optional.empty();
@@ -206,6 +207,7 @@ public final class Uplink implements Endpoint {
             redial(now);
         }
         if (leading.isEmpty()) {
+            chains.standBy(mayRehearse, now);
             return;
         }
         Catalog catalog = parts.catalog().catalog();
@@ -223,6 +225,7 @@ public final class Uplink implements Endpoint {
             regionsKnownThrough = Math.max(regionsKnownThrough, restoredLog.hasHeardAHub() ? confirmed : 0);
         }
         chains.renew(leading.getAsLong(), now);
+        chains.standBy(false, now);
         sendOrAbandonChain(now);
         sendRecordRate(catalog, now);
     }
@@ -279,6 +282,11 @@ public final class Uplink implements Endpoint {
         chains.end();
         hubConnections.forEach(hubConnection -> hubConnection.dialing().restart(ChainSender.CHAIN_GAP_MILLIS, now));
         return hadOrders;
+    }
+
+    /** While this is set, a follower practises taking over, again and again. Any thread may call it. */
+    public void setRehearsing(boolean isWanted) {
+        mayRehearse = isWanted;
     }
 
     /** As of the start of the last poll. Any thread may ask. */

@@ -213,6 +213,9 @@ final class ViewOutboxes {
         if (find(window) instanceof WindowOutbox outbox
                 && outbox.awaitsFirstReport()
                 && loads.get(window) instanceof WindowLoad load) {
+            if (outbox.isSealed()) {
+                load.hurry(now);
+            }
             load.pollBounds(now).ifPresent(outbox::reportBeforeLoad);
         }
     }

@@ -50,6 +50,10 @@ final class ViewReporter {
 
     private boolean isBehind;
     private boolean hasNewSeries;
+
+    /** Whether its windows stand at a cut from before this node led. The last leader may have reported a later one. */
+    private boolean awaitsRefresh;
+
     /** Whether the last report named a series. The hubs ask for none of its windows until a report goes without it. */
     private boolean hasReportedSeries;
 
@@ -182,6 +186,7 @@ final class ViewReporter {
         } else if (increments == null && continuous) {
             pending.clear();
             windows.follower().unfollow();
+            awaitsRefresh = false;
             cadence.hurry();
         }
         continuous = increments != null;
@@ -212,7 +217,7 @@ final class ViewReporter {
                 }
             }
         }
-        return hasNewSeries || !sealed.isEmpty()
+        return !awaitsRefresh && (hasNewSeries || !sealed.isEmpty())
                 ? Optional.of(new FirstReport(this, sealed, groups, topUpPrice.bytesOf(cells)))
                 : Optional.empty();
     }
@@ -223,7 +228,10 @@ final class ViewReporter {
     }
 
     long backlogBytes(WindowOutbox outbox) {
-        return outbox.backlog() > 0 && maySend(outbox) && windows.follower().isReportable(outbox)
+        return outbox.backlog() > 0
+                        && !awaitsRefresh
+                        && maySend(outbox)
+                        && windows.follower().isReportable(outbox)
                 ? 1 + topUpPrice.bytesOf(outbox.backlog())
                 : 0;
     }
@@ -243,6 +251,7 @@ final class ViewReporter {
         int maxCells = isSilent ? -1 : refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells, timer::hasMergeTime);
         position = cut.position();
+        awaitsRefresh = false;
         windows.follower().follow(cut.sealedBefore(), now);
         windows.follower().seal(cut.sealedBefore());
         cadence.awaitSeal(windows.follower().nextEnd(), now);
@@ -256,6 +265,14 @@ final class ViewReporter {
                         .filter(outbox -> !outbox.isSealed())
                         .mapToLong(this::backlogBytes)
                         .sum();
+    }
+
+    /** Begins to load its open windows as of that cut. It reports nothing until its next refresh. */
+    void loadAhead(Cube.Cut cut, Now now) {
+        if (isInCut() && !view.listsRecords()) {
+            startOver(cut, () -> true, now);
+            awaitsRefresh = true;
+        }
     }
 
     /** Moves the view to that cut without a report, and readies its open windows to be reported from nothing. */

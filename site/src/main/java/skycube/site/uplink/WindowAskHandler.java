@@ -227,10 +227,11 @@ final class WindowAskHandler {
         return hasTurn && (outboxes.isDiskShort() ? !outboxes.isLoading() : loadsAhead() < PAST_LOADS_AT_ONCE);
     }
 
-    /** A window for which the 15 s run does not wait for the loads of those that can be reported already. */
+    /** A window for which the 15 s run waits only for others of its kind that cannot be reported yet. */
     private long loadsAhead() {
         return outboxes.loading().stream()
-                .filter(window -> !waiting.hasUncovered() || outboxes.isUnknown(window))
+                .filter(window ->
+                        !waiting.hasUncovered() || (uncoveredLoads.contains(window) && outboxes.isUnknown(window)))
                 .count();
     }
 

@@ -26,6 +26,9 @@ final class WindowLoad implements Cube.Overflow {
     /** Most loads end within this time. After a change of leader, a longer wait could miss the 15 s. */
     private static final long PATIENCE_MILLIS = 1_500;
 
+    /** A window that ended between two chains is loaded only once a hub has asked for it, so it has waited already. */
+    private static final long PATIENCE_WHEN_SEALED_MILLIS = 400;
+
     private final Supplier<WindowOutbox> blank;
     private final long roomBytes;
     private final CompletableFuture<PartialTotals> reading;
@@ -85,6 +88,11 @@ final class WindowLoad implements Cube.Overflow {
         return Optional.ofNullable(bounds)
                 .filter(read -> read.state() == Future.State.SUCCESS)
                 .map(CompletableFuture::resultNow);
+    }
+
+    /** Says that a hub has asked for the window, which is sealed, and that no answer covers it yet. */
+    void hurry(Now now) {
+        patientUntil = Math.min(patientUntil, now.elapsed() + PATIENCE_WHEN_SEALED_MILLIS);
     }
 
     CompletableFuture<WindowOutbox> result() {

@@ -25,6 +25,9 @@ final class WindowLoadAdmission {
     /** The views that hold little are tidied too, but with thousands of them only rarely. */
     private static final long SWEEP_MILLIS_PER_VIEW = 5;
 
+    /** At a chain's start all views are active. To measure thousands in every turn would take as long as to report them. */
+    private static final int ACTIVE_VIEWS_PER_MILLISECOND = 20;
+
     private static final long IDLE_MILLIS = 45_000;
     /** Long enough for the hub's next ask to arrive. */
     private static final long IDLE_WHEN_SHORT_MILLIS = 3_000;
@@ -54,9 +57,10 @@ final class WindowLoadAdmission {
             sweptAt = now.elapsed();
             tidy(channels.all(), now);
         } else if (now.since(tidiedAt) >= TIDY_MILLIS
-                || viewsOf(channels.active())
-                        .anyMatch(
-                                view -> view.hasWaitingAsks() || view.outboxes().isLoading())) {
+                || (now.since(tidiedAt) >= channels.active().size() / ACTIVE_VIEWS_PER_MILLISECOND
+                        && viewsOf(channels.active())
+                                .anyMatch(view ->
+                                        view.hasWaitingAsks() || view.outboxes().isLoading()))) {
             tidy(channels.mayHoldMuch(), now);
         }
     }

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,9 +93,7 @@ final class PaneFileSet {
         return directory(pane)
                 .map(directory -> directory.rowsOf(view.id()))
                 .filter(rows -> !rows.isEmpty())
-                .map(rows -> (part, reader) -> rows.stream()
-                        .filter(row -> row.totals().length() > 0)
-                        .forEach(row -> reader.accept(read(pane, row, part))));
+                .map(rows -> new PaneChunks(this, pane, rows));
     }
 
     /** Deletes a pane that a newer file of its span has made needless. */
@@ -306,7 +305,26 @@ final class PaneFileSet {
         }
     }
 
-    private EncodedTotals read(Pane pane, Row row, ChunkPartSelector part) {
+    /** Up to so many bytes of the file, which the caller must {@linkplain #checkedPart check}. */
+    byte[] readUnchecked(Pane pane, long offset, int length) {
+        try {
+            return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, length));
+        } catch (IOException e) {
+            throw lose(pane, e);
+        }
+    }
+
+    /** @param block the file's bytes from that offset on */
+    byte[] checkedPart(Pane pane, Extent part, byte[] block, long offset) {
+        int from = (int) (part.offset() - offset);
+        try {
+            return part.verify(Arrays.copyOfRange(block, from, from + part.length()));
+        } catch (CorruptException e) {
+            throw lose(pane, e);
+        }
+    }
+
+    EncodedTotals read(Pane pane, Row row, ChunkPartSelector part) {
         try {
             return new EncodedTotals(
                     part == ChunkPartSelector.VALUES ? new byte[0] : read(pane, row.totals()),

@@ -13,6 +13,7 @@ import skycube.cube.BinarySearch;
 import skycube.cube.CorruptException;
 import skycube.cube.FileOperations;
 import skycube.cube.Span;
+import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.FileCopies;
 
 /**
@@ -28,6 +29,9 @@ import skycube.site.FileCopies;
  * </pre>
  *
  * Each part has its own checksum, so that reading one view of thousands costs that view's bytes only.
+ *
+ * <p>With {@link skycube.wire.Feature#PANE_BOUNDS}, a large chunk is followed by its {@link EncodedTotals.Bounds}: for each measure
+ * 8 cap, 8 total. They are stored as the totals of a made-up view, {@link Row#idOfBounds}. A reader may ignore them, and must do without.
  */
 final class PaneFormat {
     static final int FOOTER_BYTES = 40;
@@ -55,7 +59,31 @@ final class PaneFormat {
         }
     }
 
-    record Row(long view, Extent totals, Extent values) {}
+    record Row(long view, Extent totals, Extent values) {
+        /** Ids are digests, so no real view has this one. */
+        long idOfBounds() {
+            return view ^ (1 + totals.offset) * 0x9E3779B97F4A7C15L;
+        }
+    }
+
+    static byte[] encodeBounds(EncodedTotals.Bounds bounds) {
+        var out = ByteBuffer.allocate(2 * Long.BYTES * bounds.caps().length);
+        for (int measure = 0; measure < bounds.caps().length; measure++) {
+            out.putLong(bounds.caps()[measure]).putLong(bounds.totals()[measure]);
+        }
+        return out.array();
+    }
+
+    static EncodedTotals.Bounds decodeBounds(byte[] bytes) {
+        var in = ByteBuffer.wrap(bytes);
+        int width = bytes.length / (2 * Long.BYTES);
+        var bounds = new EncodedTotals.Bounds(new long[width], new long[width]);
+        for (int measure = 0; measure < width; measure++) {
+            bounds.caps()[measure] = in.getLong();
+            bounds.totals()[measure] = in.getLong();
+        }
+        return bounds;
+    }
 
     /** The directory and the footer. */
     static byte[] tail(List<Row> rows, Span span, long sealPosition) {

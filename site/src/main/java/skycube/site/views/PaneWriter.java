@@ -18,17 +18,33 @@ final class PaneWriter {
     /** Most chunks are tiny, and are not worth a write each. */
     private static final int BUFFER_BYTES = 1 << 16;
 
+    /** The bounds of a smaller chunk take under a millisecond to find. */
+    private static final int LEAST_BOUNDED_BYTES = 64 << 10;
+
     private final PaneStore.Draft draft;
     private final List<Row> rows = new ArrayList<>();
     private ByteWriter buffer = new ByteWriter();
     private long size;
+    private boolean storesBounds;
 
     PaneWriter(PaneStore.Draft draft) {
         this.draft = draft;
     }
 
+    /** Has large chunks stored with their bounds, by which a new leader reports a window that it has yet to load. */
+    PaneWriter withBounds(boolean areWanted) {
+        storesBounds = areWanted;
+        return this;
+    }
+
     void add(SiteSpecializedView view, EncodedTotals chunk) {
-        rows.add(new Row(view.id(), append(chunk.totals()), append(chunk.values())));
+        var row = new Row(view.id(), append(chunk.totals()), append(chunk.values()));
+        rows.add(row);
+        if (storesBounds && chunk.totals().length >= LEAST_BOUNDED_BYTES) {
+            byte[] bounds = PaneFormat.encodeBounds(
+                    EncodedTotals.boundsOf(chunk.totals(), view.view().shape()));
+            rows.add(new Row(row.idOfBounds(), append(bounds), append(new byte[0])));
+        }
     }
 
     /** Merges the chunks of the sources into one, or into several if that would take more memory than allowed. */

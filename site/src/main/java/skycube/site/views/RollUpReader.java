@@ -34,8 +34,11 @@ final class RollUpReader {
 
     /** It has nothing for a view that cannot be derived. */
     SpanReadPlan.Shelf shelf(SiteSpecializedView wanted, LiveTotalsSnapshot snapshot) {
-        boolean serves = serves(wanted.view());
-        return span -> serves && span.end() <= snapshot.sealedBefore() ? files.find(wanted, span) : Optional.empty();
+        return span -> span.end() <= snapshot.sealedBefore()
+                        && files.durable().panes().index().hasFile(span)
+                        && serves(wanted.view())
+                ? files.find(wanted, span)
+                : Optional.empty();
     }
 
     /**

@@ -1,6 +1,7 @@
 package skycube.site.views;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,8 @@ import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
 import skycube.site.SilentProducers;
 import skycube.site.SiteLog;
+import skycube.wire.Feature;
+import skycube.wire.Fleet;
 import skycube.wire.FlowMessage;
 
 /**
@@ -115,6 +118,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private volatile long logPosition;
     private volatile long memoryBytes;
     private final RecordRateMeter recordRate = new RecordRateMeter();
+    private volatile boolean isKeptAwake;
     private volatile SilentProducers silence = SilentProducers.NONE;
     private volatile StandingQueryViews kept = StandingQueryViews.NONE;
     private volatile Optional<PaneCopySource> leader = Optional.empty();
@@ -126,7 +130,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private final TotalsSinceCut increments;
     private LiveTotals live;
 
-    // Only the uplink's thread changes these three.
+    // Only the uplink's thread changes these four.
+    private final Map<Span, Long> lateAtCut = new HashMap<>();
     private final ExpressionViewCuts projectedCuts;
     private volatile LiveTotalsSnapshot latestCut = LiveTotalsSnapshot.NOTHING;
     private boolean isCutting;
@@ -179,7 +184,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
             live.abandon();
             live = new LiveTotals(
                     start, parts.settings, backgroundTasks, increments, generationSerials::getAndIncrement);
-            live.follow(leader.isPresent());
+            live.follow(mayRest());
             live.keep(kept.distinct());
             backgroundTasks.tendRollUp(start);
         });
@@ -198,8 +203,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         long slice = batch.batch().size() == 0 ? latestSlice : Span.sliceOf(batch.time(0));
         recordRate.onBatch(slice, batch.batch().size());
         // Nobody waits for a follower's totals, so only a new slice is urgent there.
-        eventQueue.put(
-                () -> live.add(batch), 256 + batch.batch().memoryBytes(), leader.isEmpty() || slice != latestSlice);
+        eventQueue.put(() -> live.add(batch), 256 + batch.batch().memoryBytes(), !mayRest() || slice != latestSlice);
         latestSlice = slice;
     }
 
@@ -284,6 +288,12 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         this.knowsAllQueries = knowsAllQueries;
     }
 
+    /** Lets panes have the bounds of their large chunks, while the fleet has {@link Feature#PANE_BOUNDS}. */
+    public void followFleet(Supplier<Optional<Fleet>> fleet) {
+        panes.storeBoundsWhile(
+                () -> fleet.get().filter(Feature.PANE_BOUNDS::isOnIn).isPresent());
+    }
+
     /** Without this call, the roll-up goes by the schema with which the log began. */
     public void followSchema(Supplier<Schema> present) {
         schema = present;
@@ -302,8 +312,27 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         boolean isChange = leader.isPresent() != present.isPresent();
         leader = present;
         if (isChange || panes.hasMissed()) {
-            eventQueue.post(() -> live.follow(leader.isPresent()));
+            reviewRest();
         }
+    }
+
+    @Override
+    public boolean isFollowing() {
+        return leader.isPresent();
+    }
+
+    @Override
+    public void keepAwake(boolean isWanted) {
+        isKeptAwake = isWanted;
+        reviewRest();
+    }
+
+    private boolean mayRest() {
+        return leader.isPresent() && !isKeptAwake;
+    }
+
+    private void reviewRest() {
+        eventQueue.post(() -> live.follow(mayRest()));
     }
 
     @Override
@@ -332,6 +361,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
             return increments.cut(views.readyIn(latestCut));
         });
         eventQueue.wake();
+        lateAtCut.clear();
         return projectedCuts.project(
                 new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get()), views.projections(), timer);
     }
@@ -390,7 +420,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
 
     @Override
     public long late(Span span) {
-        return parts.records.get().late(span, latestCut.position());
+        return lateAtCut.computeIfAbsent(span, _ -> parts.records.get().late(span, latestCut.position()));
     }
 
     /**

@@ -60,37 +60,78 @@ record SpanReadPlan(List<ChunkSource> sources, List<Long> gaps) {
 
     private record Found(ChunkSource source, long end) {}
 
-    /**
-     * @param shelves the better first
-     * @throws ExpiredException if a gap could not be filled from the records
-     */
-    static SpanReadPlan of(Extent extent, List<Shelf> shelves) {
-        var readPlan = new SpanReadPlan(new ArrayList<>(), new ArrayList<>());
-        long covered = extent.span.start();
-        for (long slice = extent.next(covered); slice < extent.span.end(); slice = extent.next(covered)) {
-            List<Span> pieces = piecesAround(slice, extent, covered);
-            Found found = slice < extent.keptFrom ? longest(pieces, shelves) : cheapest(pieces, shelves);
+    /** Makes a plan one piece at a time, from the oldest on, so that many plans can visit each pane together. */
+    static final class Planner {
+        private final SpanReadPlan plan = new SpanReadPlan(new ArrayList<>(), new ArrayList<>());
+        private final Extent extent;
+        private final List<Shelf> shelves;
+        private long covered;
+        private long nextSlice;
+
+        /** @param shelves the better first */
+        Planner(Extent extent, List<Shelf> shelves) {
+            this.extent = extent;
+            this.shelves = shelves;
+            covered = extent.span.start();
+            nextSlice = extent.next(covered);
+        }
+
+        boolean isDone() {
+            return nextSlice >= extent.span.end();
+        }
+
+        /** The first slice that may hold records and is not covered yet. */
+        long nextSlice() {
+            return nextSlice;
+        }
+
+        /**
+         * Covers that slice.
+         *
+         * @throws ExpiredException if it is a gap that could not be filled from the records
+         */
+        void step() {
+            List<Span> pieces = piecesAround(nextSlice, extent, covered);
+            Found found = nextSlice < extent.keptFrom ? longest(pieces, shelves) : cheapest(pieces, shelves);
             if (found != null) {
-                readPlan.sources.add(found.source);
-            } else if (slice < extent.keptFrom) {
+                plan.sources.add(found.source);
+            } else if (nextSlice < extent.keptFrom) {
                 throw new ExpiredException(extent.span, extent.keptFrom);
             } else {
-                readPlan.gaps.add(slice);
+                plan.gaps.add(nextSlice);
             }
-            covered = found != null ? found.end : slice + Span.SLICE_MILLIS;
+            covered = found != null ? found.end : nextSlice + Span.SLICE_MILLIS;
+            nextSlice = extent.next(covered);
         }
-        return readPlan;
+
+        /** Takes the steps that remain. */
+        SpanReadPlan finish() {
+            while (!isDone()) {
+                step();
+            }
+            return plan;
+        }
     }
 
     /** Sources for all of the span from one shelf, if it has them. */
     static Optional<List<ChunkSource>> whole(Extent extent, Shelf shelf) {
         try {
-            return Optional.of(of(extent, List.of(shelf)))
+            return Optional.of(new Planner(extent, List.of(shelf)).finish())
                     .filter(readPlan -> readPlan.gaps.isEmpty())
                     .map(SpanReadPlan::sources);
         } catch (ExpiredException _) {
             return Optional.empty();
         }
+    }
+
+    /** What the totals that lie in panes take there. */
+    long storedBytes() {
+        return sources.stream().mapToLong(ChunkSource::storedBytes).sum();
+    }
+
+    /** The gaps that could have panes. */
+    List<Long> gapsBefore(long sealedBefore) {
+        return gaps.stream().filter(slice -> slice < sealedBefore).toList();
     }
 
     /** The gaps, with neighbours joined. */
@@ -107,10 +148,13 @@ record SpanReadPlan(List<ChunkSource> sources, List<Long> gaps) {
 
     /** The hour, the minute and the slice around that slice, as far as they fit into what is not covered yet. */
     private static List<Span> piecesAround(long slice, Extent extent, long covered) {
-        return LONGEST_FIRST.stream()
-                .map(grain -> grain.around(slice))
-                .filter(piece -> extent.fits(piece, covered))
-                .toList();
+        var pieces = new ArrayList<Span>(LONGEST_FIRST.size());
+        for (PaneLength grain : LONGEST_FIRST) {
+            if (extent.fits(grain.around(slice), covered)) {
+                pieces.add(grain.around(slice));
+            }
+        }
+        return pieces;
     }
 
     /**

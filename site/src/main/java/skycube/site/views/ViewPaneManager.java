@@ -9,10 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Span;
@@ -42,6 +43,7 @@ final class ViewPaneManager {
     private final long scratchBytes;
     private final LongSupplier elapsedMillis;
     private volatile long diskShortUntil = Long.MIN_VALUE;
+    private volatile BooleanSupplier storesBounds = () -> false;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
     private final List<Object> sliceLocks =
@@ -67,6 +69,10 @@ final class ViewPaneManager {
         this.leader = leader;
         this.scratchBytes = parts.settings().scratchBytes();
         this.elapsedMillis = parts.elapsedMillis();
+    }
+
+    void storeBoundsWhile(BooleanSupplier isAllowed) {
+        storesBounds = isAllowed;
     }
 
     PaneFileSet files() {
@@ -105,20 +111,17 @@ final class ViewPaneManager {
      * it. Views that have the slice within a longer pane are skipped, unless the asking view has too, which shows that
      * short windows are being read.
      *
-     * @param isReading whether a view is waiting for that slice now. On a short disk, the others' panes would be gone unread.
+     * @param readers gives the ids of the views that are waiting for that slice now. On a short disk, the others' panes would be gone unread.
      */
-    void repair(
-            SiteSpecializedView asker,
-            long slice,
-            LiveTotalsSnapshot snapshot,
-            Predicate<SiteSpecializedView> isReading) {
+    void repair(SiteSpecializedView asker, long slice, LiveTotalsSnapshot snapshot, Supplier<Set<Long>> readers) {
         Span span = PaneLength.SLICE.around(slice);
         synchronized (lockOf(slice)) {
             if (!unstored(Stream.of(asker), span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
                 boolean hasRoom = elapsedMillis.getAsLong() >= diskShortUntil;
+                Set<Long> reading = hasRoom ? Set.of() : readers.get();
                 Stream<SiteSpecializedView> others = lacking(kept.get().distinct(), span).stream()
-                        .filter(view -> hasRoom || isReading.test(view))
+                        .filter(view -> hasRoom || reading.contains(view.id()))
                         .filter(view -> sparesNone || !isInLongerPane(view, slice, snapshot));
                 compute(span, unstored(Stream.concat(Stream.of(asker), others), span), snapshot);
             }
@@ -256,7 +259,11 @@ final class ViewPaneManager {
         if (views.isEmpty()) {
             return;
         }
-        panes.write(span, views, snapshot.sealedBefore(), filling);
+        panes.write(
+                span,
+                views,
+                snapshot.sealedBefore(),
+                writer -> filling.accept(writer.withBounds(storesBounds.getAsBoolean())));
         switch (PaneLength.of(span)) {
             case SLICE -> staleMinutes.add(PaneLength.MINUTE.around(span.start()));
             case MINUTE -> staleHours.add(PaneLength.HOUR.around(span.start()));

@@ -74,33 +74,62 @@ final class ViewReader {
                 && records.get().horizon().knowsEndsOf(ask.span);
     }
 
-    /** The sealed slices that reading would have to scan the records for. */
-    List<Long> sealedGaps(Ask ask) {
-        return cover(ask, new Copied()).gaps().stream()
-                .filter(slice -> slice < ask.snapshot.sealedBefore())
-                .toList();
+    /** It copies from other nodes what only they have. */
+    SpanReadPlan plan(Ask ask) {
+        return cover(ask, new Copied());
+    }
+
+    /**
+     * Plans from this node's files alone.
+     *
+     * @param ownPanes the shelf of the ask's own view
+     * @throws ExpiredException as may the planner. Only {@link #plan} can tell whether that is final
+     */
+    SpanReadPlan.Planner planner(Ask ask, SpanReadPlan.Shelf ownPanes) {
+        requireKnownEnds(ask);
+        SpanReadPlan.Shelf memory = span -> span.length() == Span.SLICE_MILLIS
+                ? ask.snapshot
+                        .held(ask.view, span.start())
+                        .map(chunks -> (_, reader) -> chunks.get().forEach(reader))
+                : Optional.empty();
+        return new SpanReadPlan.Planner(
+                extent(ask),
+                List.of(
+                        retained.shelf(ask.view, ask.snapshot),
+                        ownPanes,
+                        memory,
+                        rollUpReader.shelf(ask.view, ask.snapshot),
+                        TimeViewTotalsFinder.of(ask.view, timeless -> panes.shelf(timeless, ask.snapshot)),
+                        TimeViewTotalsFinder.of(ask.view, timeless -> rollUpReader.shelf(timeless, ask.snapshot))));
     }
 
     PartialTotals totals(Ask ask, Cube.Overflow overflow) {
-        if (ask.view.view().listsRecords()) {
-            return withCover(ask, readPlan -> lister.list(ask, readPlan));
-        }
-        return gather(
-                        ask,
-                        ChunkPartSelector.TOTALS,
-                        () -> new SpillingTotalsMerger(ask.view.result().shape(), overflow, decoded),
-                        SpillingTotalsMerger::add)
-                .rest();
+        return totals(ask, plan(ask), overflow);
     }
 
-    /** The bounds of each of the chunks that {@link #totals} would merge. */
+    /** @param first another plan is made if this one fails */
+    PartialTotals totals(Ask ask, SpanReadPlan first, Cube.Overflow overflow) {
+        return withCover(ask, first, readPlan -> {
+            if (ask.view.view().listsRecords()) {
+                return lister.list(ask, readPlan);
+            }
+            var merger = new SpillingTotalsMerger(ask.view.result().shape(), overflow, decoded);
+            read(ask, readPlan, ChunkPartSelector.TOTALS, merger::add);
+            return merger.rest();
+        });
+    }
+
+    /** The bounds of each of the chunks that {@link #totals} would merge, in panes or not. */
     List<EncodedTotals.Bounds> bounds(Ask ask) {
-        return gather(
-                ask,
-                ChunkPartSelector.TOTALS,
-                ArrayList::new,
-                (all, chunk) ->
-                        all.add(decoded.boundsOf(chunk, ask.view.result().shape())));
+        return withCover(ask, plan(ask), readPlan -> {
+            var all = new ArrayList<EncodedTotals.Bounds>();
+            forEachSource(
+                    ask,
+                    readPlan,
+                    source -> source.readBounds(
+                            chunk -> decoded.boundsOf(chunk, ask.view.result().shape()), all::add));
+            return all;
+        });
     }
 
     PartialTotals exactValues(Ask ask) {
@@ -127,30 +156,20 @@ final class ViewReader {
     }
 
     private <T> T gather(Ask ask, ChunkPartSelector part, Supplier<T> empty, BiConsumer<T, EncodedTotals> add) {
-        return withCover(ask, readPlan -> {
+        return withCover(ask, plan(ask), readPlan -> {
             T gathered = empty.get();
-            read(
-                    ask,
-                    readPlan,
-                    part,
-                    chunk -> add.accept(
-                            gathered,
-                            ask.view
-                                    .projection()
-                                    .map(it -> it.apply(chunk, scalars))
-                                    .orElse(chunk)));
+            read(ask, readPlan, part, chunk -> add.accept(gathered, chunk));
             return gathered;
         });
     }
 
     /**
-     * Only {@link #readPlan} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
+     * Only {@link #cover} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
      * the roll-up is copied twice, so the attempts end.
      */
-    private <T> T withCover(Ask ask, Function<SpanReadPlan, T> attempt) {
+    private <T> T withCover(Ask ask, SpanReadPlan first, Function<SpanReadPlan, T> attempt) {
         var copied = new Copied();
-        while (true) {
-            SpanReadPlan readPlan = cover(ask, copied);
+        for (SpanReadPlan readPlan = first; ; readPlan = cover(ask, copied)) {
             try {
                 return attempt.apply(readPlan);
             } catch (LostPaneException | ExpiredException _) {
@@ -162,23 +181,40 @@ final class ViewReader {
     }
 
     private void read(Ask ask, SpanReadPlan readPlan, ChunkPartSelector part, Consumer<EncodedTotals> reader) {
-        for (ChunkSource source : readPlan.sources()) {
-            RecordScanner.requireWanted(ask.isAbandoned);
-            source.read(part, reader);
-        }
+        forEachSource(ask, readPlan, source -> source.read(part, reader));
+    }
+
+    /** The gaps come last, as scans. Each source gives the totals of the view that was asked for, with its expressions worked out. */
+    private void forEachSource(Ask ask, SpanReadPlan readPlan, Consumer<ChunkSource> action) {
+        var sources = new ArrayList<>(readPlan.sources());
         for (Span gap : readPlan.gapSpans()) {
             var scan = new RecordScanner.Scan(gap, ask.snapshot.position(), ask.isAbandoned);
-            scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk));
+            sources.add((_, reader) -> scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk)));
+        }
+        for (ChunkSource source : sources) {
+            RecordScanner.requireWanted(ask.isAbandoned);
+            action.accept(ask.view
+                    .projection()
+                    .map(projection -> projected(source, projection))
+                    .orElse(source));
         }
     }
 
+    private ChunkSource projected(ChunkSource source, ComputedColumnProjection projection) {
+        return (part, reader) -> source.read(part, chunk -> reader.accept(projection.apply(chunk, scalars)));
+    }
+
     /** A span whose seal the log has forgotten has expired, even if panes remain: its answer could not name the seal. */
+    private void requireKnownEnds(Ask ask) {
+        RetentionHorizon horizon = records.get().horizon();
+        if (!horizon.knowsEndsOf(ask.span)) {
+            throw new ExpiredException(ask.span, horizon.recordsFrom());
+        }
+    }
+
     private SpanReadPlan cover(Ask ask, Copied copied) {
         while (true) {
-            RetentionHorizon horizon = records.get().horizon();
-            if (!horizon.knowsEndsOf(ask.span)) {
-                throw new ExpiredException(ask.span, horizon.recordsFrom());
-            }
+            requireKnownEnds(ask);
             try {
                 return coverFromOwnFiles(ask);
             } catch (ExpiredException _) {
@@ -199,20 +235,7 @@ final class ViewReader {
     }
 
     private SpanReadPlan coverFromOwnFiles(Ask ask) {
-        SpanReadPlan.Shelf memory = span -> span.length() == Span.SLICE_MILLIS
-                ? ask.snapshot
-                        .held(ask.view, span.start())
-                        .map(chunks -> (_, reader) -> chunks.get().forEach(reader))
-                : Optional.empty();
-        return SpanReadPlan.of(
-                extent(ask),
-                List.of(
-                        retained.shelf(ask.view, ask.snapshot),
-                        panes.shelf(ask.view, ask.snapshot),
-                        memory,
-                        rollUpReader.shelf(ask.view, ask.snapshot),
-                        TimeViewTotalsFinder.of(ask.view, timeless -> panes.shelf(timeless, ask.snapshot)),
-                        TimeViewTotalsFinder.of(ask.view, timeless -> rollUpReader.shelf(timeless, ask.snapshot))));
+        return planner(ask, panes.shelf(ask.view, ask.snapshot)).finish();
     }
 
     private SpanReadPlan.Extent extent(Ask ask) {

@@ -1,13 +1,15 @@
 package skycube.site.views;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -21,7 +23,7 @@ import skycube.site.Cube;
 
 /**
  * Runs the uplink's loads and splits. Each kind has its own executor, or <em>lane</em>, so that neither an open window
- * nor a percentile waits behind a backlog. Slices that lack panes are first recomputed in parallel, for all the views
+ * nor a percentile waits behind a backlog. Loads that come together are planned together. Slices that lack panes are first recomputed in parallel, for all the views
  * that will want them.
  */
 final class WindowLoadRunner {
@@ -30,13 +32,37 @@ final class WindowLoadRunner {
     /** Totals of this size take a few milliseconds to read. */
     private static final long SMALL_BYTES = 1 << 20;
 
+    /** A sweep of so many takes some tens of milliseconds, and a new leader's thousands make work for all threads. */
+    private static final int MOST_LOADS_PER_SWEEP = 1_024;
+
     /**
      * @param largeReads for the loads that have outgrown {@link #SMALL_BYTES}, so that no small one waits for a flood's
      * @param repairs apart from the reads, which would otherwise each take a turn before any repair ends
+     * @param unplanned the loads that wait for a {@link PaneSweep}
      */
-    private record Lanes(BoundedTaskExecutor reads, BoundedTaskExecutor largeReads, BoundedTaskExecutor repairs) {
+    private record Lanes(
+            BoundedTaskExecutor reads,
+            BoundedTaskExecutor largeReads,
+            BoundedTaskExecutor repairs,
+            BlockingQueue<Load> unplanned) {
+        Lanes(BoundedTaskExecutor reads, BoundedTaskExecutor largeReads, BoundedTaskExecutor repairs) {
+            this(reads, largeReads, repairs, new LinkedBlockingQueue<>());
+        }
+
         Lanes(BoundedTaskExecutor reads, BoundedTaskExecutor repairs) {
             this(reads, reads, repairs);
+        }
+    }
+
+    /** @param isRepaired whether the panes that it lacked have been computed, so that it reads the records for any that it still lacks */
+    private record Load(
+            ViewReader.Ask ask,
+            Lanes lanes,
+            Cube.Overflow overflow,
+            CompletableFuture<PartialTotals> result,
+            boolean isRepaired) {
+        Load repaired() {
+            return new Load(ask, lanes, overflow, result, true);
         }
     }
 
@@ -66,6 +92,7 @@ final class WindowLoadRunner {
     private final Lanes sealed;
     private final Lanes splits;
     private final BoundedTaskExecutor boundsReads;
+
     /** A view with expressions can take any time, so each has a lane of its own. */
     private final Map<ComputedColumnProjection, Lanes> projected = new WeakHashMap<>();
 
@@ -91,6 +118,7 @@ final class WindowLoadRunner {
                 new BoundedTaskExecutor(executor, threads));
         splits = new Lanes(new BoundedTaskExecutor(executor, threads), sealed.repairs);
         boundsReads = new BoundedTaskExecutor(executor, threads);
+
         this.executor = executor;
         listings = new ListingLane(executor);
     }
@@ -108,8 +136,8 @@ final class WindowLoadRunner {
         } else if (view.view().listsRecords()) {
             step(listings.of(view, span), result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
-            Lanes lanes = lanesOf(ask, lanesFor(span, snapshot));
-            start(ask, lanes, result, () -> readIfSmall(ask, lanes, overflow, result));
+            var load = new Load(ask, lanesOf(ask, lanesFor(span, snapshot)), overflow, result, false);
+            start(ask, result, () -> enqueue(load));
         }
         return result;
     }
@@ -117,11 +145,8 @@ final class WindowLoadRunner {
     CompletableFuture<PartialTotals> loadValues(SiteSpecializedView view, Span span, LiveTotalsSnapshot snapshot) {
         var result = new CompletableFuture<PartialTotals>();
         var ask = new ViewReader.Ask(view, span, snapshot, result::isDone);
-        start(
-                ask,
-                lanesOf(ask, new Lanes(sealed.largeReads, sealed.repairs)),
-                result,
-                () -> result.complete(reader.exactValues(ask)));
+        Lanes lanes = lanesOf(ask, new Lanes(sealed.largeReads, sealed.repairs));
+        start(ask, result, () -> repairAndRead(ask, lanes, result, () -> result.complete(reader.exactValues(ask))));
         return result;
     }
 
@@ -129,7 +154,8 @@ final class WindowLoadRunner {
             SiteSpecializedView view, Span span, LiveTotalsSnapshot snapshot, List<DistributionValueRange> ranges) {
         var result = new CompletableFuture<List<RangeSplit>>();
         var ask = new ViewReader.Ask(view, span, snapshot, result::isDone);
-        start(ask, lanesOf(ask, splits), result, () -> result.complete(reader.splits(ask, ranges)));
+        Lanes lanes = lanesOf(ask, splits);
+        start(ask, result, () -> repairAndRead(ask, lanes, result, () -> result.complete(reader.splits(ask, ranges))));
         return result;
     }
 
@@ -163,14 +189,48 @@ final class WindowLoadRunner {
         return snapshot.hasGivenUpOldSlice(span) ? givenUp : open;
     }
 
-    /** A load's size shows only as it is read, so a large one begins twice. */
-    private void readIfSmall(
-            ViewReader.Ask ask, Lanes lanes, Cube.Overflow overflow, CompletableFuture<PartialTotals> result) {
+    /** Most of these tasks find that an earlier one has taken their load along. */
+    private void enqueue(Load load) {
+        load.lanes.unplanned.add(load);
+        load.lanes.reads.execute(() -> {
+            var loads = new ArrayList<Load>();
+            load.lanes.unplanned.drainTo(loads, MOST_LOADS_PER_SWEEP);
+            loads.removeIf(one -> one.result.isDone());
+            new PaneSweep(panes.files())
+                    .plan(
+                            loads,
+                            Load::ask,
+                            reader,
+                            (one, plan) -> step(
+                                    one.lanes.reads,
+                                    one.result,
+                                    () -> read(one, plan.orElseGet(() -> reader.plan(one.ask)))));
+        });
+    }
+
+    private void read(Load load, SpanReadPlan plan) {
+        List<Long> gaps = plan.gapsBefore(load.ask.snapshot().sealedBefore());
+        if (!gaps.isEmpty() && !load.isRepaired) {
+            repair(load.ask, gaps, load.lanes.repairs, () -> enqueue(load.repaired()));
+        } else if (plan.storedBytes() > SMALL_BYTES || !readIfSmall(load, plan)) {
+            var unlessCancelled =
+                    new ViewReader.Ask(load.ask.view(), load.ask.span(), load.ask.snapshot(), load.result::isCancelled);
+            load.overflow.onLarge(() -> supply(boundsReads, () -> reader.bounds(unlessCancelled)));
+            step(
+                    task -> load.lanes.largeReads.execute(task, plan.storedBytes()),
+                    load.result,
+                    () -> load.result.complete(reader.totals(load.ask, load.overflow)));
+        }
+    }
+
+    /** What is packed or in memory shows its size only as it is read, so a large load may begin twice. */
+    private boolean readIfSmall(Load load, SpanReadPlan plan) {
         try {
-            result.complete(reader.totals(ask, new SmallOnly(Math.min(SMALL_BYTES, overflow.maxBytes()))));
+            load.result.complete(
+                    reader.totals(load.ask, plan, new SmallOnly(Math.min(SMALL_BYTES, load.overflow.maxBytes()))));
+            return true;
         } catch (TooCostlyException _) {
-            overflow.onLarge(() -> supply(boundsReads, () -> reader.bounds(ask)));
-            step(lanes.largeReads, result, () -> result.complete(reader.totals(ask, overflow)));
+            return false;
         }
     }
 
@@ -182,16 +242,16 @@ final class WindowLoadRunner {
                 .orElse(usual);
     }
 
-    private void start(ViewReader.Ask ask, Lanes lanes, CompletableFuture<?> result, Runnable read) {
+    private void start(ViewReader.Ask ask, CompletableFuture<?> result, Runnable first) {
         underWay.put(result, ask);
         var _ = result.whenComplete((_, _) -> underWay.remove(result));
         // One scan for all views is under way. Another for each view that asks would take hundreds of times as long.
-        var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(() -> repairAndRead(ask, lanes, result, read));
+        var _ = ask.snapshot().caughtUp(ask.view(), ask.span()).thenRun(first);
     }
 
     private void repairAndRead(ViewReader.Ask ask, Lanes lanes, CompletableFuture<?> result, Runnable read) {
         step(lanes.reads, result, () -> {
-            List<Long> gaps = reader.sealedGaps(ask);
+            List<Long> gaps = reader.plan(ask).gapsBefore(ask.snapshot().sealedBefore());
             if (gaps.isEmpty()) {
                 read.run();
             } else {
@@ -200,12 +260,11 @@ final class WindowLoadRunner {
         });
     }
 
-    private Predicate<SiteSpecializedView> readersOf(long slice) {
-        Set<Long> ids = underWay.values().stream()
+    private Set<Long> readersOf(long slice) {
+        return underWay.values().stream()
                 .filter(ask -> ask.span().contains(slice))
                 .map(ask -> ask.view().id())
                 .collect(Collectors.toSet());
-        return view -> ids.contains(view.id());
     }
 
     /** A few slices at a time, so that a day of them takes turns with other loads. */
@@ -217,7 +276,7 @@ final class WindowLoadRunner {
         int count = Math.min(threads, gaps.size());
         CompletableFuture.allOf(gaps.subList(0, count).stream()
                         .map(slice -> CompletableFuture.runAsync(
-                                () -> panes.repair(ask.view(), slice, ask.snapshot(), readersOf(slice)), lane))
+                                () -> panes.repair(ask.view(), slice, ask.snapshot(), () -> readersOf(slice)), lane))
                         .toArray(CompletableFuture[]::new))
                 .whenCompleteAsync(
                         (_, failure) -> {

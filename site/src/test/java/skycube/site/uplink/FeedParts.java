@@ -6,8 +6,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.cube.ViewDemand;
 import skycube.site.CatalogAndVoteLog;
 import skycube.site.Cube;
 import skycube.wire.Catalog;
@@ -35,15 +37,32 @@ final class FeedParts {
             OutboxBudget budget,
             LongSupplier clock,
             Uplink.LeadDoubt doubt) {
+        return of(cube, codec, memoryBytes, budget, clock, doubt, List::of, () -> LogHistory.EMPTY);
+    }
+
+    static Uplink.Parts of(Cube cube, Supplier<List<ViewDemand>> demands, Supplier<LogHistory> history) {
+        return of(
+                cube, FrameCodec.STANDARD, Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> 0, () -> 0, demands, history);
+    }
+
+    private static Uplink.Parts of(
+            Cube cube,
+            FrameCodec codec,
+            long memoryBytes,
+            OutboxBudget budget,
+            LongSupplier clock,
+            Uplink.LeadDoubt doubt,
+            Supplier<List<ViewDemand>> demands,
+            Supplier<LogHistory> history) {
         var site = new ClusterLayout.Site(new SiteLocation("fra", "europe"), "east");
         return new Uplink.Parts(
                 new ClusterLayout(Schema.CDN, List.of("east"), List.of(site)),
                 site,
                 cube,
                 new NoCatalog(),
-                List::of,
+                demands,
                 OptionalLong::empty,
-                () -> LogHistory.EMPTY,
+                history,
                 _ -> {
                     throw new AssertionError("a feed does not dial");
                 },

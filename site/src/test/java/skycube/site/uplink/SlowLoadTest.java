@@ -20,7 +20,6 @@ import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.EncodedTotals;
-import skycube.testing.KnownBug;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
@@ -100,7 +99,6 @@ final class SlowLoadTest {
     }
 
     @Test
-    @KnownBug(value = "its load begins only once few open windows lack bounds", failsWith = "the window's statuses")
     void thatOneWaitsNeitherForTheOpenWindowsNorAsLongAsThey() {
         scheduler.startOver();
         decoder = FrameCodec.STANDARD.decoder();

@@ -18,7 +18,6 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.Cube;
-import skycube.testing.KnownBug;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -105,9 +104,6 @@ class BusyCubeTest {
     }
 
     @Test
-    @KnownBug(
-            value = "loads of over 1 MB run in the order in which they were asked for",
-            failsWith = "the order of the loads")
     void soIsOneWithAFractionOfTheirGroups() {
         var flooded = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
         var lighter = new Span(flooded.end(), flooded.end() + Span.SLICE_MILLIS);

@@ -68,6 +68,9 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     private SiteClock clock = new SiteClock();
     private @Nullable SiteCube cube;
     private @Nullable Uplink uplink;
+
+    private int microsPerRead;
+    private boolean isRehearsing;
     private boolean cubeListens;
     private Catalog shown = Catalog.EMPTY;
     private int applied;
@@ -98,20 +101,22 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         if (stops > 0) {
             return;
         }
+        var loadCosts = new LoadCosts(machine, () -> microsPerRead);
         var settings = CubeSettings.defaults().withLimits(memoryBytes, 2);
         cube = new SiteCube(new SiteCube.Parts(
                 file.schema(),
                 entry().place(),
                 () -> records,
                 () -> site.peersOf(this),
-                panes,
+                loadCosts.metered(panes),
                 machine.executor(),
                 settings));
         cube.followSchema(schema);
+        cube.followFleet(() -> state.catalog().fleet());
         var parts = new Uplink.Parts(
                 file,
                 entry(),
-                cube,
+                loadCosts.delayed(cube),
                 this,
                 () -> demands,
                 this::leadingTerm,
@@ -126,6 +131,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
                 Uplink.WORK_TAKES_NO_TIME);
         machine.boot(
                 () -> world.seams().endpoint(uplink = new Uplink(world.seams().uplink(parts))));
+        setRehearsing(isRehearsing);
         cube.retainTotalsWhile(() -> uplink != null && uplink.knowsAllQueries());
         world.network().wake();
     }
@@ -163,6 +169,19 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         stepDown();
         if (random.nextInt(3) == 0) {
             panes = new MemoryPaneStore();
+        }
+    }
+
+    /** See {@link LoadCosts}. */
+    public void setCostOfARead(int micros) {
+        microsPerRead = micros;
+    }
+
+    /** See {@link Uplink#setRehearsing}. */
+    public void setRehearsing(boolean isWanted) {
+        isRehearsing = isWanted;
+        if (uplink != null) {
+            uplink.setRehearsing(isWanted);
         }
     }
 
