@@ -8,8 +8,6 @@ import java.util.function.Consumer;
 
 /** A growing buffer of varints and byte strings, which {@link ByteReader} reads back. */
 public final class ByteWriter {
-    private static final int MAX_VARINT_BYTES = 10;
-
     private byte[] bytes;
     private int size;
 
@@ -53,22 +51,13 @@ public final class ByteWriter {
 
     /** Seven bits to a byte, lowest first. A negative number takes ten bytes. */
     public ByteWriter varint(long value) {
-        reserve(MAX_VARINT_BYTES);
-        size = putVarint(value, bytes, size);
-        return this;
-    }
-
-    /** For each of those rows, the varint of its value in the first column, and then one for each of the others. */
-    public void varintsByRow(long[] first, long[][] others, int fromRow, int toRow) {
-        int rowBytes = MAX_VARINT_BYTES * (1 + others.length);
-        for (int row = fromRow; row < toRow; row++) {
-            reserve(rowBytes);
-            int at = putVarint(first[row], bytes, size);
-            for (long[] column : others) {
-                at = putVarint(column[row], bytes, at);
-            }
-            size = at;
+        reserve(10);
+        long rest = value;
+        for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+            bytes[size++] = (byte) (rest | 0x80);
         }
+        bytes[size++] = (byte) rest;
+        return this;
     }
 
     public ByteWriter signed(long value) {
@@ -102,17 +91,6 @@ public final class ByteWriter {
         varint(items.size());
         items.forEach(writeItem);
         return this;
-    }
-
-    /** Returns where it ends. */
-    private static int putVarint(long value, byte[] target, int from) {
-        int at = from;
-        long rest = value;
-        for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-            target[at++] = (byte) (rest | 0x80);
-        }
-        target[at] = (byte) rest;
-        return at + 1;
     }
 
     private void reserve(int more) {

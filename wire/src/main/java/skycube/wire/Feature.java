@@ -23,6 +23,9 @@ public enum Feature {
     /** A stored alert says how many of each site's producers had fallen silent before it began. */
     STORED_SILENT_PRODUCERS(10),
 
+    /** A hub stores the cells of the sites' reports by their chains' numbers, in less than half the bytes. */
+    PACKED_WINDOW_ENTRIES(10),
+
     /**
      * A site's log remembers unnamed batches for a day, lets a producer reuse the name of an ended lease, and puts off old records after
      * every start on disks that may be old. These rules decide what a stored entry means, so a log whose fleet has format 8 keeps the earlier ones.

@@ -42,6 +42,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.WindowCounts;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
@@ -132,6 +133,7 @@ public final class AnswerComponents implements AnswerMessageListener {
             askPeerAnew();
         }
         largeFinals.abandonAfter(next.firstDifferenceFrom(fleet));
+        windowStore.setPacking(!next.isDraft() && Feature.PACKED_WINDOW_ENTRIES.isOnIn(next));
         knowledge.onFleet(next);
         publisher.onFleetChanged();
         copies.onFleet(next);

@@ -2,6 +2,7 @@ package skycube.hub.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -19,7 +20,7 @@ import skycube.wire.StatelessValueCodec;
  * for only the first time that the site sends it for this window, since the {@link SiteTotalsByRow} then remembers its row. The entry on disk is
  *
  * <pre>
- * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
+ * chain, frame, whether it voids the caps, status if any; for each block its groups and its histograms, as {@link StoredCells}
  * </pre>
  *
  * A large one is written in pieces of that form. Each has the next of the cells, and only the first has the status.
@@ -60,20 +61,20 @@ final class PendingUpdate {
         }
     }
 
-    static void replay(ByteReader in, SiteTotals siteTotals, ViewShape shape, NumberedKeySet keys) {
+    static void replay(StoredCells form, ByteReader in, SiteTotals siteTotals, ViewShape shape, NumberedKeySet keys) {
         siteTotals.begin(
                 FrameChainId.read(in),
                 in.varint(),
                 in.flag(),
                 in.flag() ? StatelessValueCodec.readStatus(shape, in) : null);
         for (int blocks = in.count(); blocks > 0; blocks--) {
-            for (int left = in.count(); left > 0; left--) {
-                siteTotals.addGroup(in.below(keys.size()), in);
-            }
+            form.read(
+                    in,
+                    siteTotals.groups(),
+                    (group, stored) -> siteTotals.addGroup((int) Objects.checkIndex(group, keys.size()), in, stored));
             for (int distribution = 0; distribution < shape.distributions(); distribution++) {
-                for (int left = in.count(); left > 0; left--) {
-                    siteTotals.addBucket(distribution, in.varint(), in.varint());
-                }
+                int which = distribution;
+                form.read(in, siteTotals.histogram(which), (cell, _) -> siteTotals.addBucket(which, cell, in.varint()));
             }
         }
     }
@@ -116,9 +117,9 @@ final class PendingUpdate {
         return (int) Math.max(1, Math.ceilDiv(update.cells(), cellsInPiece()));
     }
 
-    WindowTotalsFormat.Entry piece(int piece) {
-        ByteWriter out = WindowTotals.Kind.POSTING.body(
-                64 + (int) Math.min(cellsInPiece(), update.cells()) * (3 + 2 * shape.width()));
+    WindowTotalsFormat.Entry piece(int piece, StoredCells form) {
+        var kind = form == StoredCells.PACKED ? WindowTotals.Kind.PACKED_POSTING : WindowTotals.Kind.POSTING;
+        ByteWriter out = kind.body(64 + (int) Math.min(cellsInPiece(), update.cells()) * (1 + 2 * shape.width()));
         Status status = piece == 0 ? update.status() : null;
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);
@@ -129,7 +130,7 @@ final class PendingUpdate {
         long first = cellsInPiece() * piece;
         for (PendingUpdateTable table : tables) {
             int cells = table.cells.size();
-            table.write(Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece(), 0, cells), out);
+            form.write(table, Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece(), 0, cells), out);
             first -= cells;
         }
         return new WindowTotalsFormat.Entry(update.site(), out);

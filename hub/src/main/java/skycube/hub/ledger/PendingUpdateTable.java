@@ -2,8 +2,6 @@ package skycube.hub.ledger;
 
 import static skycube.cube.NumberedKeySet.ABSENT;
 
-import skycube.cube.ByteWriter;
-import skycube.cube.Totals;
 import skycube.wire.NumberedCells;
 
 /**
@@ -11,6 +9,8 @@ import skycube.wire.NumberedCells;
  * cache misses overlap.
  */
 final class PendingUpdateTable {
+    private static final boolean[] NO_CELLS = {};
+
     final NumberedCells cells;
     final SiteTotalsByRow tally;
     final boolean isHistogram;
@@ -20,6 +20,7 @@ final class PendingUpdateTable {
     final long[] places;
 
     private final int[] remembered;
+    private boolean[] wereUnknown = NO_CELLS;
     private int newRows;
     private boolean lacksGroups;
 
@@ -58,9 +59,11 @@ final class PendingUpdateTable {
             return;
         }
         tally.reserve(Math.min(tally.size() + newRows, cells.keys().size()), groupsInWindow);
+        wereUnknown = new boolean[rows.length];
         int[] numbers = cells.numbers();
         for (int cell = 0; cell < rows.length; cell++) {
             if (rows[cell] == ABSENT) {
+                wereUnknown[cell] = true;
                 rows[cell] = tally.row(places[cell]);
                 if (numbers[cell] < remembered.length) {
                     remembered[numbers[cell]] = rows[cell] + 1;
@@ -69,17 +72,13 @@ final class PendingUpdateTable {
         }
     }
 
-    void write(int fromCell, int toCell, ByteWriter out) {
-        out.varint(toCell - fromCell);
-        if (cells.largeSums().isEmpty()) {
-            out.varintsByRow(places, cells.columns(), fromCell, toCell);
-            return;
-        }
-        for (int cell = fromCell; cell < toCell; cell++) {
-            out.varint(places[cell]);
-            for (int measure = 0; measure < cells.width(); measure++) {
-                Totals.write(cells.columns()[measure][cell], cells.largeSum(cell, measure), out);
-            }
-        }
+    /** Whether the site's totals remember the rows of these cells by their numbers from now on. */
+    boolean isRemembered() {
+        return remembered.length > 0;
+    }
+
+    /** Whether they did not remember that cell's row before. */
+    boolean wasUnknown(int cell) {
+        return cell < wereUnknown.length && wereUnknown[cell];
     }
 }

@@ -247,9 +247,14 @@ public final class SiteTotals {
     }
 
     void addGroup(int group, ByteReader totals) {
+        addGroup(group, totals, delivered.length);
+    }
+
+    /** @param stored how many of its totals there are to read. The others are 0. */
+    void addGroup(int group, ByteReader totals, int stored) {
         int row = groups.row(group);
         for (int measure = 0; measure < delivered.length; measure++) {
-            long total = groups.add(row, measure, totals);
+            long total = measure < stored ? groups.add(row, measure, totals) : groups.add(row, measure, 0);
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
         bounds.markCurrent(row);
@@ -268,6 +273,11 @@ public final class SiteTotals {
             delivered[measure] = total;
         }
         bounds.markCurrent(rows);
+    }
+
+    void forgetKeyNumbers() {
+        groups.forgetKeyNumbers();
+        histograms.forEach(SiteTotalsByRow::forgetKeyNumbers);
     }
 
     MergedTotals merged() {

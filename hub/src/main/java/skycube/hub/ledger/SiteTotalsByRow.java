@@ -3,6 +3,7 @@ package skycube.hub.ledger;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -143,7 +144,19 @@ public final class SiteTotalsByRow {
         return rowsByKeyNumber;
     }
 
-    /** Call it when no more cells are expected. */
+    /** While {@link StoredCells} are replayed, they keep their rows where a chain's are kept otherwise. */
+    void rememberRow(int keyNumber, int row) {
+        if (keyNumber >= rowsByKeyNumber.length) {
+            rowsByKeyNumber = Arrays.copyOf(rowsByKeyNumber, keyNumber + keyNumber / 2 + 1);
+        }
+        rowsByKeyNumber[keyNumber] = row + 1;
+    }
+
+    int rememberedRow(int keyNumber) {
+        return Objects.checkIndex(rowsByKeyNumber[keyNumber] - 1, size());
+    }
+
+    /** Call it when no more cells are expected, or when the stored entries no longer have those rows. */
     void forgetKeyNumbers() {
         lineage = null;
         rowsByKeyNumber = NO_ROWS;
@@ -192,8 +205,10 @@ public final class SiteTotalsByRow {
         return own.ensure(numbers.add(number));
     }
 
-    void add(int row, int measure, long total) {
+    /** Returns the total that it has added. */
+    long add(int row, int measure, long total) {
         own.merge(row, measure, total);
+        return total;
     }
 
     /** Adds a total that {@link Totals#write} wrote, and returns its word. */

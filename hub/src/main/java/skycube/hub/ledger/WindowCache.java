@@ -100,6 +100,7 @@ final class WindowCache {
     /** The windows that wait for {@link #addNullCounts}. */
     private final List<WindowId> outdated = new ArrayList<>();
 
+    private StoredCells form = StoredCells.PLAIN;
     private long untrimmedBytes;
     private long reservedBytes;
     private long now;
@@ -145,6 +146,11 @@ final class WindowCache {
             onChanged(windowTotals);
         }
         return windowTotals;
+    }
+
+    /** The windows that come into memory from now on store their cells in that form. */
+    void setForm(StoredCells next) {
+        form = next;
     }
 
     /** Takes up the windows whose stored entries have that prefix. */
@@ -476,6 +482,7 @@ final class WindowCache {
         return new WindowTotals(
                 id,
                 shape,
+                form,
                 () -> keyNumbers.compute(
                         id.view(), (_, old) -> old == null || old.isWornOut() ? new ViewKeyNumbers() : old));
     }

@@ -109,6 +109,11 @@ public final class WindowStore {
         return synced;
     }
 
+    /** See {@link skycube.wire.Feature#PACKED_WINDOW_ENTRIES}. */
+    public void setPacking(boolean isAllowed) {
+        windowCache.setForm(isAllowed ? StoredCells.PACKED : StoredCells.PLAIN);
+    }
+
     /** Forgets all totals of a site that has lost data. */
     public void dropSite(String site) {
         // The coverage marks go first: with a coverage mark, a window without the site's totals would count as empty

@@ -35,7 +35,9 @@ final class WindowTotals {
         /** Earlier releases wrote these, and nothing reads them. */
         TAIL,
         /** Totals that were copied from the other hub, as an {@link IncomingSiteTotals}. */
-        LESSON;
+        LESSON,
+        /** A {@link PendingUpdate} whose cells are {@link StoredCells#PACKED}. */
+        PACKED_POSTING;
 
         ByteWriter body() {
             return body(64);
@@ -55,6 +57,7 @@ final class WindowTotals {
     private final ViewShape shape;
     private final NumberedKeySet keys = new NumberedKeySet();
     private final WindowGroupFinder groups;
+    private final StoredCells form;
     private final WindowTotalsFormat entries;
     private final WindowSiteTotalsTable bySite = new WindowSiteTotalsTable();
     private final MergedTotals merged;
@@ -63,10 +66,12 @@ final class WindowTotals {
 
     /** For a window that shares no numbers with others. */
     WindowTotals(WindowId id, ViewShape shape) {
-        this(id, shape, ViewKeyNumbers::new);
+        this(id, shape, StoredCells.PLAIN, ViewKeyNumbers::new);
     }
 
-    WindowTotals(WindowId id, ViewShape shape, Supplier<ViewKeyNumbers> numbersOfView) {
+    /** @param form for the entries that it adds. It cannot change while the window is in memory, since packed entries refer to earlier ones. */
+    WindowTotals(WindowId id, ViewShape shape, StoredCells form, Supplier<ViewKeyNumbers> numbersOfView) {
+        this.form = form;
         groups = new WindowGroupFinder(keys, shape, numbersOfView);
         this.id = id;
         this.shape = shape;
@@ -166,6 +171,7 @@ final class WindowTotals {
 
     void load(Store store) {
         entries.load(store, this::replay);
+        bySite.all().forEach(SiteTotals::forgetKeyNumbers);
     }
 
     long storedValues() {
@@ -283,12 +289,12 @@ final class WindowTotals {
         entries.add(
                 hands.map(postings, posting -> {
                     posting.addToSite(keys.size());
-                    return posting.piece(0);
+                    return posting.piece(0, form);
                 }),
                 changes);
         for (PendingUpdate posting : postings) {
             for (int piece = 1; piece < posting.pieces(); piece++) {
-                entries.add(List.of(posting.piece(piece)), changes);
+                entries.add(List.of(posting.piece(piece, form)), changes);
             }
             if (!posting.onlyAdds()) {
                 bySite.update(posting.site());
@@ -313,6 +319,7 @@ final class WindowTotals {
 
     private void rewrite(Consumer<Store.Change> changes) {
         changes.accept(entries.clear());
+        bySite.all().forEach(SiteTotals::forgetKeyNumbers);
         bySite.sites().forEach(site -> {
             ByteWriter body = Kind.SITE_TOTALS.body();
             findOrAdd(site).write(body);
@@ -334,7 +341,8 @@ final class WindowTotals {
 
     private void replayOn(SiteTotals siteTotals, ByteReader body) {
         switch (Kind.values()[body.below(Kind.values().length)]) {
-            case POSTING -> PendingUpdate.replay(body, siteTotals, shape, keys);
+            case POSTING -> PendingUpdate.replay(StoredCells.PLAIN, body, siteTotals, shape, keys);
+            case PACKED_POSTING -> PendingUpdate.replay(StoredCells.PACKED, body, siteTotals, shape, keys);
             case SITE_TOTALS -> siteTotals.read(body);
             case TAIL -> {}
             case LESSON -> IncomingSiteTotals.replayLesson(body, siteTotals, new SiteTotals(shape, id.window()), keys);

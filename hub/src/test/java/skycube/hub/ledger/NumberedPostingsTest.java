@@ -96,6 +96,9 @@ final class NumberedPostingsTest {
         List<Site> sites = Stream.of("fra", "gru", "syd").map(Site::new).toList();
         WindowStore store = open();
         for (int round = 0; round < 60; round++) {
+            // The fleet confirms its format at some time, and the window is read back now and then.
+            store = random.nextInt(8) == 0 ? open() : store;
+            store.setPacking(round >= 10 * (seed - 1));
             var arrivals = new ArrayList<WindowStore.Arrival>();
             for (Site site : sites) {
                 if (round > 30 && random.nextInt(20) == 0) {
@@ -106,12 +109,13 @@ final class NumberedPostingsTest {
             store.commit(arrivals, _ -> 1);
             assertAddsUp(store, sites);
             assertAddsUp(store, sites.subList(1, 3));
+            assertAddsUp(open(), sites);
         }
-        assertAddsUp(open(), sites);
     }
 
+    /** The window is too old to be read at the start. */
     private WindowStore open() {
-        return new WindowStore(disk, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
+        return new WindowStore(disk, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 3_600_000));
     }
 
     /** A key's greatest value is its length. */

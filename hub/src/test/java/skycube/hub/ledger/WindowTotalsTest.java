@@ -214,6 +214,23 @@ final class WindowTotalsTest {
     }
 
     @Test
+    void packedEntriesAfterARewriteDoNotReferToThoseBeforeIt() {
+        var packed = new WindowTotals(ID, SHAPE, StoredCells.PACKED, ViewKeyNumbers::new);
+        packed.apply(List.of(update(NEW, true, true, 5, 50, Map.of("b", 10L))), WorkerPool.NONE, this::write);
+        WindowUpdate sameKeys = update(NEW, false, true, 5, 50, Map.of("a", 2L, "c", 1L));
+        for (int left = 20_000; left > 0; left--) {
+            packed.apply(List.of(sameKeys), WorkerPool.NONE, this::write);
+            packed.rewriteIfLong(Long.MAX_VALUE, this::write);
+        }
+
+        var reread = new WindowTotals(ID, SHAPE);
+        reread.load(disk);
+
+        assertThat(disk.size()).isLessThan(10_000);
+        assertThat(Stream.of("a", "b", "c").map(key -> known(reread, key))).containsExactly(40_000L, 10L, 20_000L);
+    }
+
+    @Test
     void aCrowdOfPressedSitesFillsAWindowLongBeforeItsGroupsHaveCome() {
         IntStream.range(0, 8).forEach(this::reportPressed);
         assertThat(windowTotals.outgrows(100)).isFalse();

@@ -56,6 +56,7 @@ public final class LedgerCommand implements Subcommand, Callable<Integer> {
                 Stream.generate(FrameCodec.STANDARD::decoder).limit(sites).toList();
         try (var store = RocksStore.open(Files.createDirectory(folder))) {
             var windows = new WindowStore(store, WorkerPool.NONE, HubCapacity.USUAL, new Now(0, 0));
+            windows.setPacking(true);
             int first = frames.size() / 3;
             play(frames, 0, first, decoders, windows);
             decodeNanos = 0;
