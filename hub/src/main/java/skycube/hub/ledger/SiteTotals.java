@@ -189,6 +189,12 @@ public final class SiteTotals {
         return groups.size() + sumOfHistograms(SiteTotalsByRow::size);
     }
 
+    /** Reads a word of each object that a report or an evaluation will read. The result means nothing. */
+    long fetchAhead() {
+        Withheld withheld = withheld();
+        return sources.size() + delivered[0] + groups.fetchAhead() + (withheld == null ? 0 : withheld.totals()[0]);
+    }
+
     long memoryBytes() {
         return groups.memoryBytes() + sumOfHistograms(SiteTotalsByRow::memoryBytes) + 1_000L * (splits.size() + 1);
     }

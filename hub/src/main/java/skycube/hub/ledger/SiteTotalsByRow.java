@@ -105,6 +105,11 @@ public final class SiteTotalsByRow {
         return false;
     }
 
+    /** See {@link SiteTotals#fetchAhead}. */
+    long fetchAhead() {
+        return rowsByKeyNumber.length + (size() == 0 ? 0 : number(0) + own.get(0, 0));
+    }
+
     long memoryBytes() {
         return numbers.memoryBytes() + own.memoryBytes() + (inherited == null ? 0 : inherited.memoryBytes());
     }

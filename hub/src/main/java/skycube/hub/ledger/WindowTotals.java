@@ -64,6 +64,13 @@ final class WindowTotals {
 
     private long bytesWhenLastGrown;
 
+    /**
+     * A site's totals are touched about once a second, so each of their objects is a cache miss. A short loop over the sites first lets those
+     * overlap. Java has no prefetch, so the words are summed into a field to keep the reads.
+     */
+    @SuppressWarnings("unused")
+    private long fetched;
+
     /** For a window that shares no numbers with others. */
     WindowTotals(WindowId id, ViewShape shape) {
         this(id, shape, StoredCells.PLAIN, ViewKeyNumbers::new);
@@ -184,6 +191,11 @@ final class WindowTotals {
      * @param changes takes what must be written for them to last
      */
     void apply(List<WindowUpdate> updates, WorkerPool workerPool, Consumer<Store.Change> changes) {
+        long words = 0;
+        for (WindowUpdate update : updates) {
+            words += siteTotals(update.site()) instanceof SiteTotals known ? known.fetchAhead() : 0;
+        }
+        fetched = words;
         for (List<WindowUpdate> wave : inWaves(updates)) {
             record(wave.stream().filter(this::hasBeginningOf).toList(), workerPool, changes);
         }
