@@ -52,7 +52,7 @@ public final class OpenWindowSteering {
         }
 
         Wish of(SiteContribution site, List<GroupKey> notCurrent) {
-            return new Wish(plan, windowId, sieves, records, watch, notCurrent, site.caps() != null, awaited, ahead);
+            return new Wish(plan, windowId, sieves, records, watch, notCurrent, needsOrders(site), awaited, ahead);
         }
     }
 
@@ -129,7 +129,13 @@ public final class OpenWindowSteering {
     }
 
     private static long withholdingIn(List<SiteContribution> panel) {
-        return panel.stream().filter(SiteContribution::withholds).count();
+        return panel.stream().filter(OpenWindowSteering::needsOrders).count();
+    }
+
+    /** A site that holds back all of an unwatched window's first seconds has not shown that it would withhold anything later. */
+    private static boolean needsOrders(SiteContribution site) {
+        return site.withholds()
+                && !(site.slowed() && site.siteTotals() instanceof SiteTotals sent && sent.cells() == 0);
     }
 
     private static List<SendThreshold> aheadFor(

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,11 @@ class UnwatchedQueriesTest {
         assertThat(first.rows().count()).isGreaterThan(10_000);
         assertThat(first.missing()).isEmpty();
         assertThat(first.sites()).allMatch(site -> site.degradedBy().isEmpty());
+    }
+
+    @Test
+    void anUnreadListingWhoseGroupsAreAllLargeStillCostsUnderHalf() {
+        assertThat(bytesOfFlatListing(false)).isLessThan(bytesOfFlatListing(true) / 2);
     }
 
     @Test
@@ -210,6 +216,20 @@ class UnwatchedQueriesTest {
         var request = new QueryRequest(name, sql, 60_000, 60_000, 1_000, false, OptionalLong.empty(), "test")
                 .withOptions(new QueryOptions(isOnDemand, OptionalLong.empty()));
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    private static long bytesOfFlatListing(boolean isRead) {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2, new TrafficSettings(1_000, 1_500, 0, false, 45));
+        put(hubs, "q", "SELECT domain, sum(bytes) AS n FROM requests GROUP BY domain", false);
+        if (isRead) {
+            hubs.follow(EAST, "q", OptionalLong.empty());
+        }
+        hubs.runUntil(130);
+        LongSupplier carried = () -> hubs.world().network().way("s0", "east").carriedBytes()
+                + hubs.world().network().way("east", "s0").carriedBytes();
+        long before = carried.getAsLong();
+        hubs.run(60);
+        return carried.getAsLong() - before;
     }
 
     private long reportsInAMinuteOf(TwoHubs hubs) {

@@ -59,6 +59,10 @@ final class ReportSchedule {
     private long nextEnd = Long.MIN_VALUE;
 
     private long sealCheckAt = Long.MAX_VALUE;
+
+    /** An unwatched view counts its intervals from the last check that found a seal, so that a seal costs no report of its own. */
+    private long unwatchedPhaseMillis = PHASE_MILLIS;
+
     private long lastWorkMillis;
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
@@ -114,7 +118,8 @@ final class ReportSchedule {
         if (unwatchedDemands > 0 && end < now.wall() + intervalMillis) {
             long waitMillis = Math.max(0, end - now.wall());
             long everyMillis = Math.max(sealCheckMillis, Math.max(affordableMillis, bearableMillis));
-            sealCheckAt = nextBeat(everyMillis, new Now(now.elapsed() + waitMillis, now.wall() + waitMillis));
+            sealCheckAt =
+                    nextBeat(everyMillis, PHASE_MILLIS, new Now(now.elapsed() + waitMillis, now.wall() + waitMillis));
         }
     }
 
@@ -123,6 +128,7 @@ final class ReportSchedule {
         if (now.elapsed() >= sealCheckAt) {
             if (sealedBefore >= nextEnd) {
                 dueAt = Math.min(dueAt, now.elapsed());
+                unwatchedPhaseMillis = now.wall() - now.since(sealCheckAt);
             } else {
                 awaitSeal(nextEnd, now);
             }
@@ -187,14 +193,14 @@ final class ReportSchedule {
         intervalMillis = Math.max(intervalMillis, Math.max(affordableMillis, bearableMillis));
         isSlowed = !isWoken && (intervalMillis > refreshMillis || pace != ReportPace.AT_REFRESH);
         isWoken = false;
-        dueAt = nextBeat(intervalMillis, now);
+        dueAt = nextBeat(intervalMillis, pace == ReportPace.AT_REFRESH ? PHASE_MILLIS : unwatchedPhaseMillis, now);
         sealCheckAt = Long.MAX_VALUE;
         cutAt = reportedCutAt;
     }
 
     /** The elapsed time after that moment at which all sites that keep that interval report next. */
-    private static long nextBeat(long everyMillis, Now moment) {
-        long sincePhase = Math.floorMod(moment.wall() - PHASE_MILLIS + JITTER_MILLIS, everyMillis) - JITTER_MILLIS;
+    private static long nextBeat(long everyMillis, long phaseMillis, Now moment) {
+        long sincePhase = Math.floorMod(moment.wall() - phaseMillis + JITTER_MILLIS, everyMillis) - JITTER_MILLIS;
         return moment.elapsed() + everyMillis - sincePhase;
     }
 }

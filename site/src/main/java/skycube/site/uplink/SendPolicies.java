@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skycube.cube.Now;
 import skycube.cube.ViewDemand;
 import skycube.wire.OrderMessage.Steer;
 
@@ -30,6 +31,11 @@ final class SendPolicies {
         byLength.forEach((length, policy) -> policy.demand(demands.stream()
                 .filter(demand -> demand.windows().length() == length)
                 .toList()));
+    }
+
+    void beforeRefresh(ViewOutboxes outboxes, Now now) {
+        byLength.forEach((length, policy) -> policy.beforeRefresh(
+                outboxes.open().filter(outbox -> outbox.window().length() == length), now));
     }
 
     /** Drops the policies that neither a demand nor an outbox needs. */

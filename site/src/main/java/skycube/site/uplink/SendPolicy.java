@@ -8,11 +8,14 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.GroupKey;
 import skycube.cube.HistogramBuckets;
+import skycube.cube.Now;
+import skycube.cube.ReportPace;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.ViewShape;
 import skycube.wire.Bundle;
 import skycube.wire.CountAboveBucket;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.PercentileBands;
@@ -24,6 +27,14 @@ final class SendPolicy {
     /** A band begins one or two such steps below a threshold, so that it seldom has to follow it. */
     private static final int STEP_BUCKETS = 16;
 
+    /** Narrow bounds are promised from 15 s into a window, and by then a later report than one of this age has come. */
+    private static final long YOUNG_MILLIS = FreshnessBudget.LIMIT_MILLIS - FreshnessBudget.REPORT_GAP_MILLIS;
+
+    /** Holding back fewer groups would save less than the hub's orders about them cost. */
+    private static final int MANY_GROUPS = 1_000;
+
+    private static final SendThreshold CLOSED = new SendThreshold(0, 1L << 60, 0);
+
     private final WantedPercentileBands bands;
     private final Set<GroupKey> watched = new LinkedHashSet<>();
     private List<SendThreshold> sieves = List.of();
@@ -31,6 +42,11 @@ final class SendPolicy {
     private boolean listsAll;
     private boolean isShortListing;
     private int depth;
+
+    /** Whether only listings that nobody watches demand these windows, and not as panes of longer ones. */
+    private boolean isUnwatchedListing;
+
+    private boolean holdsBackOpenWindows;
 
     /** @param bands those of the whole view, whose windows share their blocks */
     SendPolicy(WantedPercentileBands bands) {
@@ -58,6 +74,18 @@ final class SendPolicy {
         listsAll = demands.stream().anyMatch(ViewDemand::listsAll);
         isShortListing = !demands.isEmpty() && isShort(demands.getFirst().view());
         depth = demands.stream().mapToInt(ViewDemand::depth).max().orElse(0);
+        isUnwatchedListing = demands.stream()
+                .allMatch(demand ->
+                        demand.listsAll() && demand.pace() != ReportPace.AT_REFRESH && demand.reachMillis() == 0);
+        holdsBackOpenWindows &= isUnwatchedListing;
+    }
+
+    /** The report that brings an unwatched listing's seal would send the first seconds of the next window too. They can wait. */
+    void beforeRefresh(Stream<WindowOutbox> open, Now now) {
+        List<WindowOutbox> outboxes = isUnwatchedListing ? open.toList() : List.of();
+        holdsBackOpenWindows = outboxes.stream().anyMatch(outbox -> outbox.withheldGroups() >= MANY_GROUPS)
+                && outboxes.stream()
+                        .allMatch(outbox -> now.wall() - outbox.window().start() < YOUNG_MILLIS);
     }
 
     private static boolean isShort(View view) {
@@ -78,7 +106,10 @@ final class SendPolicy {
 
     /** Empty if nobody has said. */
     List<SendThreshold> sieves(boolean sealed) {
-        return whole || (sealed && listsAll) ? List.of(SendThreshold.OPEN) : sieves;
+        if (whole || (sealed && listsAll)) {
+            return List.of(SendThreshold.OPEN);
+        }
+        return holdsBackOpenWindows ? List.of(CLOSED) : sieves;
     }
 
     /** The hub's send thresholds, with that one in place of what the queries demand. */

@@ -255,6 +255,7 @@ final class ViewReporter {
         windows.follower().follow(cut.sealedBefore(), now);
         windows.follower().seal(cut.sealedBefore());
         cadence.awaitSeal(windows.follower().nextEnd(), now);
+        windows.beforeRefresh(now);
         if (isSilent) {
             return;
         }

@@ -131,6 +131,11 @@ final class WindowAskHandler {
                 && follower.areAllReady();
     }
 
+    /** Call it once the refresh's increments are in the outboxes. */
+    void beforeRefresh(Now now) {
+        policies.beforeRefresh(outboxes, now);
+    }
+
     void onSteer(Steer steer) {
         policies.onSteer(steer, outboxes.all());
     }

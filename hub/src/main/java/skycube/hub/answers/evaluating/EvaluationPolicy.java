@@ -52,8 +52,13 @@ public final class EvaluationPolicy {
             return areSealsComing(pending, hub) ? Urgency.NONE : Urgency.ANSWER;
         }
         boolean steers = !(pending.sharedPlan().plan().listsAll() || pending.isBundled())
-                || ledger.snapshotOf(pending.windowId()).withholds();
+                || isPartlySent(ledger.snapshotOf(pending.windowId()));
         return steers ? Urgency.STEERING : Urgency.NONE;
+    }
+
+    /** Sites hold back all of an unwatched listing's first seconds, which says nothing of what they should send. */
+    private static boolean isPartlySent(WindowSnapshot window) {
+        return window.withholds() && window.groupsOfAllSites() > 0;
     }
 
     /** Until it is sealed, a window is revised no more often than frames wait. That leaves a hub which is behind the time to catch up. */
