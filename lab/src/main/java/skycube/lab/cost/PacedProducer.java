@@ -11,9 +11,10 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Batch;
 import skycube.cube.Schema;
 import skycube.lab.client.NodeHttpClient;
+import skycube.lab.traffic.RequestSource;
+import skycube.lab.traffic.StockLogWriter;
 import skycube.site.ingest.BinaryBody;
 
 /** A named producer that sends ten batches a second. One that has fallen behind sends up to half a second's records at once. */
@@ -65,30 +66,43 @@ final class PacedProducer {
 
     private void send(long fromMillis, long millis) throws IOException {
         int records = recordsIn(millis);
-        body.clear();
-        if (shared.phase.isBinary()) {
-            Batch batch = shared.pool.from(nextRecord).batch(records, fromMillis, fromMillis + millis);
-            body.put(new BinaryBody(batch, nextRecord).encode(BinaryBody.digestOf(Schema.CDN)));
-        } else {
-            for (int record = 0; record < records; record++) {
-                shared.pool.writeLine(nextRecord + record, fromMillis + millis * record / records, body);
-            }
-        }
+        writeBody(records, fromMillis, millis);
         nextRecord += records;
         long sentAt = System.nanoTime();
         JsonNode receipt = post();
-        if (receipt.path("saved").asInt() != records) {
+        if (!receipt.isMissingNode() && receipt.path("saved").asInt() != records) {
             throw new IOException(node + " did not save all of " + records + " records: " + receipt);
         }
         shared.receiptNanos.add(System.nanoTime() - sentAt);
         shared.saved.add(records);
     }
 
-    /** The JDK's blocking client takes a fraction of the CPU of its newer one. */
+    private void writeBody(int records, long fromMillis, long millis) throws IOException {
+        RequestSource source = shared.pool.from(nextRecord);
+        body.clear();
+        switch (shared.phase.body()) {
+            case "binary" ->
+                body.put(new BinaryBody(source.batch(records, fromMillis, fromMillis + millis), nextRecord)
+                        .encode(BinaryBody.digestOf(Schema.CDN)));
+            case "otlp" -> OtlpBodyWriter.write(source, records, fromMillis, millis, body);
+            case "ndjson", "array" -> {
+                for (int record = 0; record < records; record++) {
+                    shared.pool.writeLine(nextRecord + record, fromMillis + millis * record / records, body);
+                }
+            }
+            default -> {
+                var log = new StockLogWriter(shared.phase.body());
+                for (int record = 0; record < records; record++) {
+                    log.write(source.next(fromMillis), fromMillis + millis * record / records, body);
+                }
+            }
+        }
+    }
+
+    /** OTLP's reply is empty if all was saved. The JDK's blocking client takes a fraction of the CPU of its newer one. */
     private JsonNode post() throws IOException {
-        HttpURLConnection call = node.connect("/v1/records");
-        call.setRequestProperty(
-                "Content-Type", shared.phase.isBinary() ? BinaryBody.MEDIA_TYPE : "application/x-ndjson");
+        HttpURLConnection call = node.connect(shared.phase.path());
+        call.setRequestProperty("Content-Type", shared.phase.mediaType());
         call.setRequestProperty("Skycube-Producer", name);
         call.setRequestProperty("Skycube-Sequence", Long.toString(++sequence));
         call.setDoOutput(true);

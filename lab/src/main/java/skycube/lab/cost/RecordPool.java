@@ -1,12 +1,12 @@
 package skycube.lab.cost;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static skycube.lab.traffic.StockLogWriter.AGENTS;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -21,18 +21,11 @@ import skycube.lab.traffic.Traffic;
  * ignores, and about 500 bytes in all. Safe for any thread.
  */
 final class RecordPool {
-    static final int MAX_LINE_BYTES = 700;
+    static final int MAX_LINE_BYTES = 1_000;
 
     private static final int RECORDS = 1 << 20;
     private static final int ENDINGS = 20_011;
     private static final byte[] OPENING = "{\"ts\":".getBytes(UTF_8);
-    private static final List<String> AGENTS = List.of(
-            "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Safari/537.36",
-            "Mozilla/5.0 (Macintosh; Intel Mac OS X 10_15_7) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/18.5 Safari/605.1.15",
-            "Mozilla/5.0 (Linux; Android 14; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36",
-            "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0",
-            "AppleCoreMedia/1.0.0.22F76",
-            "curl/8.14.1");
 
     private final Request[] requests = new Request[RECORDS];
     private final byte[][] members = new byte[RECORDS][];

@@ -71,10 +71,25 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--seconds", description = "For which each phase is measured. Default: ${DEFAULT-VALUE}.")
     private int seconds = 60;
 
+    @Option(
+            names = "--ship",
+            split = ",",
+            paramLabel = "FORMAT",
+            description = "Then time a shipper on one core, with a log of each of those stock formats.")
+    private List<String> shippedFormats = List.of();
+
+    @Option(names = "--ship-lines", description = "In each log. Default: ${DEFAULT-VALUE}.")
+    private int shippedLines = 5_000_000;
+
+    @Option(
+            names = "--shipper-core",
+            description = "The core that the shipper is pinned to. Default: ${DEFAULT-VALUE}.")
+    private int shipperCore;
+
     @Parameters(
             paramLabel = "PHASE",
             description =
-                    "A number of producers. Add ,leader if they are to follow the leader, and ,binary for binary batches. Default: 4 40.")
+                    "A number of producers. Add ,leader if they are to follow the leader, and then ,binary ,array ,otlp or a stock log format such as ,nginx. Default: 4 40.")
     private List<String> phaseNames = List.of("4", "40");
 
     private final LongAdder saved = new LongAdder();
@@ -95,6 +110,13 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
             for (SendingPhase phase : phases) {
                 System.out.println("phase " + measure(cluster, pool, phase, seconds));
             }
+            var shipper = new ShipperRun(launcher(), cluster.clients().ingestAt(SITE), out, shipperCore);
+            for (String format : shippedFormats) {
+                System.out.printf(
+                        "ship %s: %d lines/s%n",
+                        format, shipper.linesPerSecond(format, shippedLines, pool.from(saved.sum())));
+                saved.add(shippedLines);
+            }
             int exitCode = checkCount(cluster, startMillis);
             cluster.nodesOf(SITE)
                     .forEach(NodeProcess::stop); // A JVM that is killed writes no recording for bin/train-site.
@@ -108,13 +130,15 @@ public final class SiteCostCommand implements Subcommand, Callable<Integer> {
         TopologyBuilder blueprint = TopologyBuilder.local(1);
         blueprint.root().put("https", !isPlain);
         blueprint.write(out.resolve(Cluster.TOPOLOGY));
-        NodeLaunchSettings launcher =
-                project == null ? NodeLaunchSettings.ofThisBuild() : NodeLaunchSettings.of(project);
         return new Cluster(
                 out.resolve(Cluster.TOPOLOGY),
-                launcher.withHeaps(2_048, 4_096),
+                launcher().withHeaps(2_048, 4_096),
                 out.resolve("data"),
                 out.resolve("logs"));
+    }
+
+    private NodeLaunchSettings launcher() {
+        return project == null ? NodeLaunchSettings.ofThisBuild() : NodeLaunchSettings.of(project);
     }
 
     private void start(Cluster cluster) throws IOException, InterruptedException {

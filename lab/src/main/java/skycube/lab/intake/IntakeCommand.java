@@ -6,9 +6,11 @@ import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -21,11 +23,16 @@ import skycube.app.Subcommand;
 import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
+import skycube.formats.FormatResolver;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Replay;
 import skycube.lab.traffic.RequestSource;
+import skycube.lab.traffic.StockLogWriter;
 import skycube.lab.traffic.Traffic;
+import skycube.site.SiteTime;
+import skycube.site.ingest.LineSyntax;
 import skycube.site.ingest.NdjsonReader;
+import skycube.site.ingest.ParsedBody;
 
 @Command(
         name = "intake",
@@ -52,6 +59,15 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--replay", paramLabel = "FILE", description = "Take the records of this NDJSON file instead.")
     private @Nullable Path replay;
 
+    @Option(
+            names = "--stock-formats",
+            arity = "0..1",
+            split = ", ?",
+            fallbackValue = FormatResolver.STOCK,
+            paramLabel = "NAME",
+            description = "Time a site's reading of stock log formats instead: of those, or of all.")
+    private List<String> stockFormats = List.of();
+
     private interface Work<T> {
         Object on(T input) throws IOException;
     }
@@ -62,6 +78,12 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
             throw new CommandFailure("--batch must be 1 or more, and --records no less");
         }
         RequestSource source = replay != null ? Replay.of(replay, 0) : new Traffic(Profile.DEFAULT, "fra");
+        if (!stockFormats.isEmpty()) {
+            for (String format : stockFormats) {
+                timeStockFormat(format, source);
+            }
+            return 0;
+        }
         List<byte[]> bodies = LongStream.range(0, records / batchSize)
                 .map(index -> NOW - BATCH_MILLIS * (records / batchSize - index))
                 .mapToObj(from -> source.lines(batchSize, from, from + BATCH_MILLIS))
@@ -71,6 +93,31 @@ public final class IntakeCommand implements Subcommand, Callable<Integer> {
         compareReaders(bodies.stream().map(IntakeCommand::withOtherMembers).toList());
         compareFormats(bodies);
         return 0;
+    }
+
+    private void timeStockFormat(String format, RequestSource source) throws IOException {
+        records -= records % batchSize;
+        var log = new StockLogWriter(format);
+        var bodies = new ArrayList<byte[]>();
+        var body = ByteBuffer.allocate(batchSize * 2_000);
+        for (int record = 1; record <= records; record++) {
+            log.write(source.next(NOW), NOW - (records - record) / 100, body);
+            if (record % batchSize == 0) {
+                bodies.add(Arrays.copyOf(body.array(), body.position()));
+                body.clear();
+            }
+        }
+        var reader = new NdjsonReader(Schema.CDN);
+        double nanos = nanosPerRecord(bodies, lines -> {
+            ParsedBody parsed = reader.read(
+                    new ByteArrayInputStream(lines), LineSyntax.of(format, "", Schema.CDN), SiteTime.exactly(NOW));
+            if (parsed.batch().size() != batchSize) {
+                throw new IOException(
+                        format + " lost lines: " + parsed.badLines().getFirst());
+            }
+            return parsed;
+        });
+        System.out.printf("%-15s lines of %.0f bytes: %.0f ns a line%n", format, bytesPerRecord(bodies), nanos);
     }
 
     private void compareReaders(List<byte[]> bodies) throws IOException {
