@@ -28,6 +28,13 @@ enum Escapes {
 
     /** Takes a character for each byte. Bytes that are not UTF-8 become U+FFFD, so that the request still counts. */
     String undo(String value) {
+        int plain = 0;
+        while (plain < value.length() && value.charAt(plain) < 0x80 && value.charAt(plain) != lead) {
+            plain++;
+        }
+        if (plain == value.length()) {
+            return value;
+        }
         String bytes = value.indexOf(lead) < 0
                 ? value
                 : escape.matcher(value).replaceAll(found -> Matcher.quoteReplacement(meaningOf(found)));

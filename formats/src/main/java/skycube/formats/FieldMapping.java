@@ -42,7 +42,7 @@ record FieldMapping(List<Column> columns, RequestCondition condition) {
     }
 
     ParsedLine apply(LineLayout.Fields line) {
-        var json = new StringBuilder(256);
+        var json = new StringBuilder(192);
         int absent = 0;
         for (Column column : columns) {
             Object value = valueOf(column, line);
@@ -64,20 +64,19 @@ record FieldMapping(List<Column> columns, RequestCondition condition) {
 
     /** A server may leave a few members out. A line that lacks most of them has another layout. */
     private static boolean isAbsent(Column column, LineLayout.Fields line) {
-        return column.isExpected
-                && column.sources.stream()
-                        .flatMap(source -> source.fields.stream())
-                        .allMatch(name -> line.get(name) == null);
+        for (Source source : column.sources) {
+            for (String name : source.fields) {
+                if (line.get(name) != null) {
+                    return false;
+                }
+            }
+        }
+        return column.isExpected;
     }
 
     private static @Nullable Object valueOf(Column column, LineLayout.Fields line) {
         for (Source source : column.sources) {
-            var texts = new ArrayList<String>(source.fields.size());
-            for (String name : source.fields) {
-                if (line.get(name) instanceof String text && !LogValueParser.isMissing(text)) {
-                    texts.add(text);
-                }
-            }
+            List<String> texts = textsOf(source, line);
             Object value = texts.size() < (source.needsAll ? source.fields.size() : 1) ? "" : source.unit.read(texts);
             if (value instanceof String text ? !text.isEmpty() && fits(text) : (Long) value >= 0) {
                 return value;
@@ -86,14 +85,46 @@ record FieldMapping(List<Column> columns, RequestCondition condition) {
         return null;
     }
 
+    private static List<String> textsOf(Source source, LineLayout.Fields line) {
+        List<String> texts = List.of();
+        for (int field = 0; field < source.fields.size(); field++) {
+            if (line.get(source.fields.get(field)) instanceof String text && !LogValueParser.isMissing(text)) {
+                texts = texts.isEmpty() ? List.of(text) : with(texts, text);
+            }
+        }
+        return texts;
+    }
+
+    private static List<String> with(List<String> texts, String last) {
+        var longer = new ArrayList<>(texts);
+        longer.add(last);
+        return longer;
+    }
+
     private static boolean fits(String text) {
         return text.length() <= MAX_TEXT_BYTES / 3 || text.getBytes(UTF_8).length <= MAX_TEXT_BYTES;
     }
 
+    private static boolean needsNoEscape(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            if (text.charAt(at) < ' ' || text.charAt(at) == '"' || text.charAt(at) == '\\') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static void append(@Nullable Object value, StringBuilder json) {
         if (value instanceof String text) {
-            JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
             json.append('"');
+            if (needsNoEscape(text)) {
+                json.append(text);
+            } else {
+                JsonStringEncoder.getInstance().quoteAsString(text, json);
+            }
+            json.append('"');
+        } else if (value instanceof Long number) {
+            json.append((long) number);
         } else {
             json.append(value);
         }

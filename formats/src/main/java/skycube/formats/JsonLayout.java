@@ -1,5 +1,7 @@
 package skycube.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -20,8 +22,11 @@ final class JsonLayout implements LineLayout {
     static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-            .streamReadConstraints(
-                    StreamReadConstraints.builder().maxNestingDepth(128).build())
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(JsonGrammar.MAX_DEPTH)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .build())
             .build();
 
     /** Without {@code escape=json}, nginx writes a byte in a way that JSON lacks. */
@@ -30,9 +35,11 @@ final class JsonLayout implements LineLayout {
     private static final ParsedLine NO_OBJECT = ParsedLine.Misfit.ofLayout("the line is not one JSON object");
 
     private final Set<String> wanted;
+    private final QuickJsonFields quick;
 
     JsonLayout(Set<String> wanted) {
         this.wanted = wanted;
+        quick = new QuickJsonFields(wanted);
     }
 
     @Override
@@ -41,7 +48,18 @@ final class JsonLayout implements LineLayout {
     }
 
     @Override
-    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+    public ParsedLine split(byte[] line, Function<Fields, ParsedLine> mapping) {
+        int brace = 0;
+        while (brace < line.length && line[brace] != '{') {
+            brace++;
+        }
+        return brace < line.length && quick.read(line, brace) instanceof Fields fields
+                ? mapping.apply(fields)
+                : splitLeniently(new String(line, ISO_8859_1), mapping);
+    }
+
+    /** @param line has a character for each byte */
+    ParsedLine splitLeniently(String line, Function<Fields, ParsedLine> mapping) {
         String object = line.substring(Math.max(0, line.indexOf('{')));
         if (object.contains("\\x")) {
             object = BYTE_ESCAPE.matcher(object).replaceAll(escape -> Matcher.quoteReplacement(inJson(escape)));

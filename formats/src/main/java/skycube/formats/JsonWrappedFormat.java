@@ -1,6 +1,5 @@
 package skycube.formats;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -22,7 +21,7 @@ final class JsonWrappedFormat implements LineFormat {
     @Override
     public ParsedLine parseText(byte[] text) {
         return object.split(
-                new String(text, ISO_8859_1),
+                text,
                 fields -> fields.get(member) instanceof String line
                         ? content.parse(line.getBytes(UTF_8))
                         : ParsedLine.Misfit.ofLayout("the line lacks the member " + member + " of its envelope"));

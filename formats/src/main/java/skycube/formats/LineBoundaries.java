@@ -3,6 +3,7 @@ package skycube.formats;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skycube.formats.pattern.StopCharacters;
 
 /** Finds the bounds of lines in bytes. A line includes its line feed. */
 public final class LineBoundaries {
@@ -16,6 +17,9 @@ public final class LineBoundaries {
     public static final int MAX_LINE_BYTES = 16 << 20;
 
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+    private static final StopCharacters LINE_FEED = StopCharacters.of(each -> each == '\n');
+    private static final StopCharacters FORBIDDEN = StopCharacters.of(each -> each == 0 || each == '\r');
 
     private LineBoundaries() {}
 
@@ -39,12 +43,21 @@ public final class LineBoundaries {
 
     /** Where the line that holds this byte ends, or else the end of the bytes. */
     public static int end(byte[] bytes, int index) {
-        for (int at = index; at < bytes.length; at++) {
+        for (int at = LINE_FEED.skip(bytes, index, bytes.length); at < bytes.length; at++) {
             if (bytes[at] == '\n') {
                 return at + 1;
             }
         }
         return bytes.length;
+    }
+
+    /** The place of the first zero byte or carriage return, or else the end of the bytes. */
+    static int firstForbidden(byte[] text) {
+        int at = FORBIDDEN.skip(text, 0, text.length);
+        while (at < text.length && text[at] != 0 && text[at] != '\r') {
+            at++;
+        }
+        return at;
     }
 
     /** How many of the bytes belong to whole lines. */
@@ -79,7 +92,27 @@ public final class LineBoundaries {
         while (to > from && (line[to - 1] == '\n' || line[to - 1] == '\r')) {
             to--;
         }
-        return Arrays.copyOfRange(line, from, to);
+        return to - from == line.length ? line : Arrays.copyOfRange(line, from, to);
+    }
+
+    static byte[] withoutTrailingSpace(byte[] text) {
+        int to = text.length;
+        while (to > 0 && Character.isWhitespace(text[to - 1])) {
+            to--;
+        }
+        return to == text.length ? text : Arrays.copyOf(text, to);
+    }
+
+    static boolean isAscii(byte[] text) {
+        long all = 0;
+        int at = 0;
+        for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
+            all |= JsonGrammar.word(text, at);
+        }
+        for (; at < text.length; at++) {
+            all |= text[at];
+        }
+        return (all & JsonGrammar.HIGH_BITS) == 0;
     }
 
     public static boolean isBlank(byte[] line) {

@@ -127,15 +127,12 @@ public interface LineFormat {
         if (LineBoundaries.isBlank(text)) {
             return new ParsedLine.NoRequest();
         }
-        for (byte each : text) {
-            if (each == 0) {
-                return ParsedLine.Misfit.ofLayout(
-                        "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8");
-            }
-            if (each == '\r') {
-                return ParsedLine.Misfit.ofLayout(
-                        "the line has a carriage return in it. Lines must end with LF or CRLF");
-            }
+        int forbidden = LineBoundaries.firstForbidden(text);
+        if (forbidden < text.length) {
+            return ParsedLine.Misfit.ofLayout(
+                    text[forbidden] == 0
+                            ? "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8"
+                            : "the line has a carriage return in it. Lines must end with LF or CRLF");
         }
         return parseText(text);
     }
@@ -147,7 +144,15 @@ public interface LineFormat {
 
     /** The text of the line's time, if it has one. */
     default Optional<String> timeOf(byte[] line) {
-        String record = recordOf(line);
+        return timeOfRecord(recordOf(line));
+    }
+
+    /** The time of what a format has made of a request. */
+    static Optional<Long> millisOfRecord(byte[] json) {
+        return timeOfRecord(new String(json, ISO_8859_1)).flatMap(LineFormat::millisOf);
+    }
+
+    private static Optional<String> timeOfRecord(String record) {
         return TimeMember.in(record).map(time -> record.substring(time.start(), time.end()));
     }
 

@@ -26,7 +26,7 @@ interface LineLayout {
     }
 
     /** Takes a line that the format skips. A header then names no column, but stays among the {@link #headers} for a mended format. */
-    default void onSkipped(String line) {}
+    default void onSkipped(byte[] line) {}
 
     /** See {@link LineFormat#contradictsOwnNames}. */
     default boolean contradictsOwnNames() {
@@ -38,10 +38,6 @@ interface LineLayout {
         return this;
     }
 
-    /**
-     * Gives the line's fields to the mapping, or says why it has none.
-     *
-     * @param line has a character for each byte
-     */
-    ParsedLine split(String line, Function<Fields, ParsedLine> mapping);
+    /** Gives the line's fields to the mapping, or says why it has none. */
+    ParsedLine split(byte[] line, Function<Fields, ParsedLine> mapping);
 }

@@ -1,20 +1,24 @@
 package skycube.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import skycube.formats.pattern.QuickMatch;
+import skycube.formats.pattern.QuickPattern;
 
 /** Reads the usual spellings of a time: ISO 8601, that of the common log format, and numbers since the epoch. */
 public final class LogTimeParser {
@@ -25,10 +29,16 @@ public final class LogTimeParser {
 
     private static final List<String> MONTHS = List.of("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" "));
     private static final Pattern CALENDAR =
-            Pattern.compile("(?:(?<common>\\d\\d/\\w{3}/\\d{4}):|(?<date>\\d{4}[-/]\\d\\d[-/]\\d\\d)[Tt \t])"
-                    + "(?<time>\\d\\d:\\d\\d:\\d\\d(?:[.,]\\d{1,9})?)"
-                    + "(?: ?(?:(?<utc>[Zz]|UTC|GMT)|(?<offset>[-+]\\d\\d(?::?\\d\\d)?)))?");
+            Pattern.compile("(?:(?:\\d\\d/\\w{3}/\\d{4}):|(?:\\d{4}[-/]\\d\\d[-/]\\d\\d)[Tt \t])"
+                    + "(?:\\d\\d:\\d\\d:\\d\\d(?:[.,]\\d{1,9})?)"
+                    + "(?: ?(?:(?:[Zz]|UTC|GMT)|(?:[-+]\\d\\d(?::?\\d\\d)?)))?");
+    private static final QuickPattern QUICK_CALENDAR = new QuickPattern(CALENDAR);
     private static final Pattern ANY = Pattern.compile(CALENDAR.pattern() + "|(?<!\\d)\\d{10}");
+
+    private record ReadTime(String text, long nanos) {}
+
+    /** The latest time that named its zone. A busy log repeats it many times. Threads may race for it, since each sees a whole record. */
+    private static @Nullable ReadTime lastRead;
 
     private LogTimeParser() {}
 
@@ -50,15 +60,26 @@ public final class LogTimeParser {
     }
 
     static long nanosOf(String time, @Nullable ZoneId zone, InstantSource clock) {
-        Matcher parts = CALENDAR.matcher(time);
+        if (lastRead instanceof ReadTime(String text, long nanos) && text.equals(time)) {
+            return nanos;
+        }
         try {
-            if (parts.matches()) {
-                ZonedDateTime zoned = latestPast(
-                        ZonedDateTime.of(dateOf(parts), timeOf(parts.group("time")), zoneOf(parts, zone)), clock);
-                return Math.multiplyExact(zoned.toEpochSecond(), 1_000_000_000) + zoned.getNano();
+            if (!isCalendar(time)) {
+                return nanosOfNumber(time);
             }
-            BigDecimal number = LogValueParser.decimal(time);
-            return LogValueParser.shifted(number, placesToNanos(number.precision() - number.scale()));
+            boolean isCommon = time.charAt(2) == '/';
+            int clockAt = isCommon ? "01/Jan/2000:".length() : "2000-01-01T".length();
+            int zoneAt = endOfFraction(time, clockAt + "00:00:00".length());
+            var local = LocalDateTime.of(dateOf(time, isCommon), timeOf(time, clockAt, zoneAt));
+            ZoneId named = zoneOf(time, time.startsWith(" ", zoneAt) ? zoneAt + 1 : zoneAt, zone);
+            long second = named instanceof ZoneOffset offset
+                    ? local.toEpochSecond(offset)
+                    : latestPast(ZonedDateTime.of(local, named), clock).toEpochSecond();
+            long nanos = Math.multiplyExact(second, 1_000_000_000) + local.getNano();
+            if (zoneAt < time.length()) {
+                lastRead = new ReadTime(time, nanos);
+            }
+            return nanos;
         } catch (DateTimeException | ArithmeticException | BadValue _) {
             throw new BadValue("the line's time is no valid date");
         }
@@ -91,33 +112,71 @@ public final class LogTimeParser {
         };
     }
 
-    /** The pattern has checked where the digits stand. A {@code DateTimeFormatter} would take a fifth of a whole line's time. */
-    private static LocalDate dateOf(Matcher parts) {
-        if (parts.group("common") instanceof String date) {
-            return LocalDate.of(digits(date, 7, 11), 1 + MONTHS.indexOf(date.substring(3, 6)), digits(date, 0, 2));
+    private static boolean isCalendar(String time) {
+        if (time.length() < "2000-01-01T00:00:00".length()) {
+            return false;
         }
-        String date = parts.group("date");
-        return LocalDate.of(digits(date, 0, 4), digits(date, 5, 7), digits(date, 8, 10));
+        QuickMatch.Outcome outcome =
+                QUICK_CALENDAR.matches(time.getBytes(ISO_8859_1)).outcome();
+        return outcome == QuickMatch.Outcome.DECLINED
+                ? CALENDAR.matcher(time).matches()
+                : outcome == QuickMatch.Outcome.MATCHED;
     }
 
-    private static LocalTime timeOf(String time) {
+    private static long nanosOfNumber(String time) {
+        int point = time.indexOf('.');
+        long nanos = time.startsWith("0")
+                ? -1
+                : LogValueParser.shiftedDigits(time, placesToNanos(point < 0 ? time.length() : point));
+        if (nanos >= 0) {
+            return nanos;
+        }
+        BigDecimal number = LogValueParser.decimal(time);
+        return LogValueParser.shifted(number, placesToNanos(number.precision() - number.scale()));
+    }
+
+    /** The pattern has checked where the digits stand. A {@code DateTimeFormatter} would cost more than the rest of a line. */
+    private static LocalDate dateOf(String time, boolean isCommon) {
+        return isCommon
+                ? LocalDate.of(digits(time, 7, 11), 1 + MONTHS.indexOf(time.substring(3, 6)), digits(time, 0, 2))
+                : LocalDate.of(digits(time, 0, 4), digits(time, 5, 7), digits(time, 8, 10));
+    }
+
+    private static int endOfFraction(String time, int from) {
+        int at = time.startsWith(".", from) || time.startsWith(",", from) ? from + 1 : from;
+        while (at < time.length() && Character.isDigit(time.charAt(at))) {
+            at++;
+        }
+        return at;
+    }
+
+    private static LocalTime timeOf(String time, int from, int to) {
         int nanos = 0;
-        for (int at = "00:00:00.".length(), worth = 100_000_000; at < time.length(); at++, worth /= 10) {
+        for (int at = from + "00:00:00.".length(), worth = 100_000_000; at < to; at++, worth /= 10) {
             nanos += worth * (time.charAt(at) - '0');
         }
-        return LocalTime.of(digits(time, 0, 2), digits(time, 3, 5), digits(time, 6, 8), nanos);
+        return LocalTime.of(
+                digits(time, from, from + 2),
+                digits(time, from + 3, from + 5),
+                digits(time, from + 6, from + 8),
+                nanos);
     }
 
     private static int digits(String text, int from, int to) {
-        return Integer.parseInt(text, from, to, 10);
+        int number = 0;
+        for (int at = from; at < to; at++) {
+            number = 10 * number + text.charAt(at) - '0';
+        }
+        return number;
     }
 
-    private static ZoneId zoneOf(Matcher parts, @Nullable ZoneId otherwise) {
-        if (parts.group("offset") instanceof String offset) {
-            return ZoneOffset.of(offset);
-        }
-        if (parts.group("utc") != null) {
-            return ZoneOffset.UTC;
+    private static ZoneId zoneOf(String time, int from, @Nullable ZoneId otherwise) {
+        if (from < time.length()) {
+            int sign = time.charAt(from) == '+' ? 1 : time.charAt(from) == '-' ? -1 : 0;
+            int minutes = time.length() - from > "+00".length() ? digits(time, time.length() - 2, time.length()) : 0;
+            return sign == 0
+                    ? ZoneOffset.UTC
+                    : ZoneOffset.ofHoursMinutes(sign * digits(time, from + 1, from + 3), sign * minutes);
         }
         if (otherwise == null) {
             throw new DateTimeException("it names no zone");

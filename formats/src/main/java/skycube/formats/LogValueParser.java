@@ -3,14 +3,11 @@ package skycube.formats;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /** How logs spell numbers, and the lack of a value. */
 public final class LogValueParser {
     /** It stands for missing text, since every text column takes it. */
     public static final String NO_TEXT = "-";
-
-    private static final Set<String> MISSING = Set.of("", NO_TEXT, "(null)");
 
     /** No number that is in range needs more, in digits or in its exponent. Far more would take minutes to convert. */
     private static final int MAX_DIGITS = 40;
@@ -18,7 +15,7 @@ public final class LogValueParser {
     private LogValueParser() {}
 
     public static boolean isMissing(String text) {
-        return MISSING.contains(text);
+        return text.isEmpty() || text.equals(NO_TEXT) || text.equals("(null)");
     }
 
     /** It is empty unless the text is a whole number, in a spelling such as {@code 200}, {@code 200.0} or {@code 2e2}. */
@@ -28,6 +25,30 @@ public final class LogValueParser {
         } catch (BadValue | ArithmeticException _) {
             return OptionalLong.empty();
         }
+    }
+
+    /**
+     * {@link #shifted} for a number that is only digits, perhaps with a point among them, without the cost of a {@code BigDecimal}.
+     * It is -1 for any other text, and for a result that is too large.
+     */
+    static long shiftedDigits(String text, int places) {
+        int point = text.indexOf('.');
+        int whole = point < 0 ? text.length() : point;
+        if (whole == 0 || text.length() > MAX_DIGITS) {
+            return -1;
+        }
+        long number = 0;
+        int wanted = whole + places;
+        for (int at = 0; at < text.length() || wanted > 0; at++) {
+            int digit = at < text.length() ? text.charAt(at) - '0' : 0;
+            if (at != point && (digit < 0 || digit > 9 || (wanted > 0 && number >= Long.MAX_VALUE / 10))) {
+                return -1;
+            }
+            if (at != point && wanted-- > 0) {
+                number = 10 * number + digit;
+            }
+        }
+        return number;
     }
 
     static BigDecimal decimal(String text) {

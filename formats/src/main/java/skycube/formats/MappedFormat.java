@@ -1,7 +1,5 @@
 package skycube.formats;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +36,7 @@ record MappedFormat(
     @Override
     public Set<String> fieldsOfMessages() {
         return skip.filter(_ -> layout instanceof JsonLayout).stream()
-                .flatMap(pattern -> WORD.matcher(pattern.pattern().pattern()).results())
+                .flatMap(pattern -> WORD.matcher(pattern.regex()).results())
                 .map(MatchResult::group)
                 .collect(Collectors.toSet());
     }
@@ -54,10 +52,9 @@ record MappedFormat(
     }
 
     @Override
-    public ParsedLine parseText(byte[] text) {
-        var line = new String(text, ISO_8859_1);
+    public ParsedLine parseText(byte[] line) {
         try {
-            if (skip.isPresent() && skip.get().matcher(line).lookingAt()) {
+            if (skip.isPresent() && skip.get().matchesBeginningOf(line)) {
                 layout.onSkipped(line);
                 return new ParsedLine.NoRequest();
             }

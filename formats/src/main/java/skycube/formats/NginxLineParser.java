@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -12,9 +14,11 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skycube.formats.NginxVariablePatterns.Shape;
+import skycube.formats.pattern.QuickMatch;
+import skycube.formats.pattern.QuickPattern;
 
 /**
- * Parses the lines that one of nginx's {@code log_format}s writes. Lines come as ISO 8859-1, a character for each byte.
+ * Parses the lines that one of nginx's {@code log_format}s writes.
  *
  * <p>A value without quotes may hold the format's own separators, so a line can fit in several ways. The lazy and the greedy
  * match are the two extremes, and a value is certain only if both find it in the same place.
@@ -32,6 +36,8 @@ final class NginxLineParser implements LineLayout {
     private final Pattern lazy;
     private final Pattern greedy;
     private final Pattern garbled;
+    private final QuickPattern quick;
+    private final Map<String, Integer> groups = new HashMap<>();
 
     NginxLineParser(String logFormat) {
         String format = normalized(logFormat);
@@ -42,6 +48,7 @@ final class NginxLineParser implements LineLayout {
         int at = 0;
         for (Matcher variable = VARIABLE.matcher(format); variable.find(); at = variable.end()) {
             variables.add(Objects.requireNonNullElse(variable.group(1), variable.group(2)));
+            groups.putIfAbsent(variables.getLast(), variables.size());
             String before = format.substring(at, variable.start());
             String after = format.substring(variable.end());
             Shape shape = NginxVariablePatterns.of(variables.getLast(), before, after);
@@ -54,6 +61,7 @@ final class NginxLineParser implements LineLayout {
         lazy = Pattern.compile(lazyRegex + end, Pattern.DOTALL);
         greedy = Pattern.compile(greedyRegex + end, Pattern.DOTALL);
         garbled = Pattern.compile(garbledRegex + end, Pattern.DOTALL);
+        quick = new QuickPattern(lazy);
     }
 
     @Override
@@ -66,7 +74,15 @@ final class NginxLineParser implements LineLayout {
      * layout that has changed.
      */
     @Override
-    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+    public ParsedLine split(byte[] line, Function<Fields, ParsedLine> mapping) {
+        QuickMatch only = quick.matchesOneWay(LineBoundaries.withoutTrailingSpace(line));
+        return only.outcome() == QuickMatch.Outcome.MATCHED
+                ? mapping.apply(variable -> Escapes.BACKSLASH.undo(only.group(groups.getOrDefault(variable, 0))))
+                : splitBothWays(new String(line, ISO_8859_1), mapping);
+    }
+
+    /** @param line has a character for each byte */
+    ParsedLine splitBothWays(String line, Function<Fields, ParsedLine> mapping) {
         if (match(line).orElse(null) instanceof Values values) {
             return mapping.apply(values);
         }
@@ -124,7 +140,7 @@ final class NginxLineParser implements LineLayout {
 
         @Override
         public String get(String variable) {
-            int group = variables.indexOf(variable) + 1;
+            int group = groups.getOrDefault(variable, 0);
             if (first.start(group) != last.start(group) || first.end(group) != last.end(group)) {
                 throw new BadValue("the line leaves in doubt where $" + variable
                         + " is. Put the variables that can hold spaces between quotes in nginx's log_format");

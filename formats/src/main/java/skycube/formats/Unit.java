@@ -42,13 +42,13 @@ enum Unit {
     Object read(List<String> fields) {
         String first = fields.getFirst();
         return switch (this) {
-            case TEXT -> String.join(" ", fields);
+            case TEXT -> joined(fields);
             case HOST -> HostPathNormalizer.domainOf(first);
             case TARGET -> HostPathNormalizer.pathOfTarget(first);
             case RELATIVE_PATH -> HostPathNormalizer.pathOfTarget(first.startsWith("/") ? first : "/" + first);
             case REQUEST_HOST -> HostPathNormalizer.domainOfTarget(HostPathNormalizer.targetOf(first));
             case REQUEST_PATH -> HostPathNormalizer.pathOfTarget(HostPathNormalizer.targetOf(first));
-            case TIME, UTC_TIME -> nanosOf(String.join(" ", fields)) / LogTimeParser.NANOS_PER_MILLI;
+            case TIME, UTC_TIME -> nanosOf(joined(fields)) / LogTimeParser.NANOS_PER_MILLI;
             case NUMBER -> sum(fields, 0);
             case SECONDS -> sum(fields, 6);
             case MILLISECONDS -> sum(fields, 3);
@@ -57,11 +57,19 @@ enum Unit {
         };
     }
 
+    private static String joined(List<String> fields) {
+        return fields.size() == 1 ? fields.getFirst() : String.join(" ", fields);
+    }
+
     private long nanosOf(String time) {
         return LogTimeParser.nanosOf(time, this == TIME ? ZoneId.systemDefault() : ZoneOffset.UTC);
     }
 
     private static long sum(List<String> fields, int places) {
+        long single = fields.size() == 1 ? LogValueParser.shiftedDigits(fields.getFirst(), places) : -1;
+        if (single >= 0) {
+            return single;
+        }
         BigDecimal sum = null;
         for (String field : fields) {
             for (String item : field.indexOf(' ') < 0 ? new String[] {field} : LIST_SEPARATOR.split(field, -1)) {

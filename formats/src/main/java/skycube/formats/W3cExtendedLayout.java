@@ -1,5 +1,8 @@
 package skycube.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,12 +18,19 @@ final class W3cExtendedLayout implements LineLayout {
     static final String HEADER = "#Fields:";
     static final String UNKNOWN_HEADER = HEADER + " ?";
 
-    private record Header(List<String> names, boolean isSkipped) {}
+    private record Header(List<String> names, boolean isSkipped, Map<String, Integer> columns) {
+        Header(List<String> names, boolean isSkipped) {
+            this(names, isSkipped, new HashMap<>());
+            for (int column = 0; column < names.size(); column++) {
+                columns.putIfAbsent(names.get(column), column);
+            }
+        }
+    }
 
     private static final Header UNKNOWN = new Header(List.of("?"), false);
 
     private final Map<Integer, Header> headersByCount = new ConcurrentSkipListMap<>();
-    private final List<String> usualNames;
+    private final Header usual;
     private final Escapes escapes;
     private final Optional<JsonLayout> json;
     private volatile boolean wasContradicted;
@@ -30,7 +40,7 @@ final class W3cExtendedLayout implements LineLayout {
      * @param json reads the lines that begin with a brace, if the log may also be written as JSON
      */
     W3cExtendedLayout(String usualNames, Escapes escapes, Optional<JsonLayout> json) {
-        this.usualNames = namesIn(usualNames);
+        usual = new Header(namesIn(usualNames), false);
         this.escapes = escapes;
         this.json = json;
     }
@@ -45,7 +55,7 @@ final class W3cExtendedLayout implements LineLayout {
 
     @Override
     public LineLayout fresh() {
-        return new W3cExtendedLayout(String.join(" ", usualNames), escapes, json);
+        return new W3cExtendedLayout(String.join(" ", usual.names), escapes, json);
     }
 
     @Override
@@ -54,11 +64,12 @@ final class W3cExtendedLayout implements LineLayout {
     }
 
     @Override
-    public ParsedLine split(String line, Function<Fields, ParsedLine> mapping) {
+    public ParsedLine split(byte[] bytes, Function<Fields, ParsedLine> mapping) {
+        var line = new String(bytes, ISO_8859_1);
         if (json.isPresent() && line.stripLeading().startsWith("{")) {
             return json.get()
                     .split(
-                            line,
+                            bytes,
                             members -> mapping.apply(name -> members.get(name) instanceof String value
                                     ? escapes.undo(LinePattern.bytesOf(value))
                                     : null));
@@ -68,22 +79,24 @@ final class W3cExtendedLayout implements LineLayout {
             return new ParsedLine.NoRequest();
         }
         String[] values = valuesIn(line);
-        var named = Optional.ofNullable(headersByCount.get(values.length)).filter(header -> !header.isSkipped);
+        var named = Optional.ofNullable(headersByCount.get(values.length)).filter(it -> !it.isSkipped);
         if (named.isEmpty() && UNKNOWN.equals(headersByCount.get(1))) {
             return ParsedLine.Misfit.ofLayout(
                     "the line's #Fields line is unknown. Send it with each batch, or among a shipper's kept lines put its names in place of the ?");
         }
-        List<String> names = named.map(Header::names).orElse(usualNames);
-        return names.size() != values.length
+        Header header = named.orElse(usual);
+        Map<String, Integer> columns = header.columns;
+        return header.names.size() != values.length
                 ? ParsedLine.Misfit.ofLayout("no #Fields line names as many fields as the line has between its tabs")
-                : mapping.apply(name -> names.contains(name) ? escapes.undo(values[names.indexOf(name)]) : null);
+                : mapping.apply(
+                        name -> columns.get(name) instanceof Integer column ? escapes.undo(values[column]) : null);
     }
 
     /** A tab at the end may stand before an empty field, or after the last. */
     private String[] valuesIn(String line) {
         String[] values = line.split("\t", -1);
         values[values.length - 1] = values[values.length - 1].stripTrailing();
-        return headersByCount.containsKey(values.length) || usualNames.size() == values.length
+        return headersByCount.containsKey(values.length) || usual.names.size() == values.length
                 ? values
                 : line.stripTrailing().split("\t", -1);
     }
@@ -94,8 +107,8 @@ final class W3cExtendedLayout implements LineLayout {
     }
 
     @Override
-    public void onSkipped(String line) {
-        learn(line, true);
+    public void onSkipped(byte[] line) {
+        learn(new String(line, ISO_8859_1), true);
     }
 
     private void learn(String line, boolean isSkipped) {
@@ -108,7 +121,7 @@ final class W3cExtendedLayout implements LineLayout {
         } else {
             List<String> names = namesIn(header);
             headersByCount.put(names.size(), new Header(names, isSkipped));
-            if (names.size() == usualNames.size() && !names.equals(usualNames)) {
+            if (names.size() == usual.names.size() && !names.equals(usual.names)) {
                 wasContradicted = true;
             }
         }

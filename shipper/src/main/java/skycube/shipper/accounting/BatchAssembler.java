@@ -49,7 +49,7 @@ public final class BatchAssembler {
 
     private boolean isSkipped(byte[] record, String log) {
         OptionalLong pastBefore = oldLines == OldLinesPolicy.SEND ? OptionalLong.empty() : acceptance.pastBefore(log);
-        Optional<Long> time = pastBefore.isPresent() ? LineFormat.json().millisOfLine(record) : Optional.empty();
+        Optional<Long> time = pastBefore.isPresent() ? LineFormat.millisOfRecord(record) : Optional.empty();
         if (time.isEmpty() || time.get() >= pastBefore.getAsLong()) {
             return false;
         }

@@ -1,12 +1,14 @@
 package skycube.site.ingest;
 
-import static skycube.site.ingest.JsonGrammar.BAD;
+import static skycube.formats.JsonGrammar.BAD;
 
 import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
+import skycube.formats.JsonGrammar;
+import skycube.formats.Unescaper;
 import skycube.site.SiteTime;
 
 /**
@@ -27,7 +29,7 @@ final class FastLineParser {
 
     private final Field[] fields;
     private final FieldNameMatcher names;
-    private final Unescaper nameBuffer = new Unescaper();
+    private final Unescaper nameBuffer = new Unescaper(LineLimits.MAX_TEXT_BYTES);
     /** A slot for each field, and then one for the time. */
     private final Slot[] slots;
 
@@ -40,7 +42,7 @@ final class FastLineParser {
 
     /** One value of the current line, held back until the whole line is known to be good. */
     private static final class Slot {
-        final Unescaper buffer = new Unescaper();
+        final Unescaper buffer = new Unescaper(LineLimits.MAX_TEXT_BYTES);
         long setInLine;
         long number;
         boolean isNull;

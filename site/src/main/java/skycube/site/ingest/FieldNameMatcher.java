@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import skycube.formats.JsonGrammar;
 
 /** Finds a member's name among the few that matter, without making a string of it. */
 final class FieldNameMatcher {

@@ -2,6 +2,7 @@ package skycube.site.ingest;
 
 import java.io.IOException;
 import java.io.InputStream;
+import skycube.formats.JsonGrammar;
 
 /**
  * Turns one JSON array, or objects without an array around them, into a line for each. It follows only
@@ -11,7 +12,7 @@ final class JsonArraySplitter extends BulkReadInputStream {
     private static final int BUFFER_BYTES = 16 << 10;
 
     private final InputStream array;
-    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private final byte[] buffer = new byte[BUFFER_BYTES + JsonGrammar.PADDING];
     /** It is -1 before the first read. */
     private int filled = -1;
 
@@ -34,6 +35,7 @@ final class JsonArraySplitter extends BulkReadInputStream {
         }
         int at = from;
         for (; at < from + length && used < filled; at++) {
+            at += copyPlainText(into, at, from + length - at - 1);
             if (depth == 0 && lineHasObject && buffer[used] == '{') {
                 into[at] = '\n';
             } else {
@@ -45,10 +47,21 @@ final class JsonArraySplitter extends BulkReadInputStream {
         return at - from;
     }
 
+    /** Copies what a string holds up to its next quote, escape or line feed, but leaves a byte of the buffer. Returns how many. */
+    private int copyPlainText(byte[] into, int at, int room) {
+        if (!inString || escaped) {
+            return 0;
+        }
+        int count = Math.min(Math.min(JsonGrammar.skipPlainText(buffer, used), filled - 1) - used, room);
+        System.arraycopy(buffer, used, into, at, count);
+        used += count;
+        return count;
+    }
+
     /** Returns false at the end of the body. */
     private boolean fill() throws IOException {
         boolean isFirst = filled < 0;
-        filled = array.readNBytes(buffer, 0, buffer.length);
+        filled = array.readNBytes(buffer, 0, BUFFER_BYTES);
         used = isFirst ? NdjsonReader.byteOrderMarkLength(buffer, filled) : 0;
         if (used == filled && (depth > 0 || !begun)) {
             throw malformed("it ends too soon");

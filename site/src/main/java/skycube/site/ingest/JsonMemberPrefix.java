@@ -1,5 +1,7 @@
 package skycube.site.ingest;
 
+import skycube.formats.JsonGrammar;
+
 /**
  * Remembers the bytes that stood between one value and the next in an earlier line, or between a value and the line's
  * end. A producer writes every line alike, so a comparison or two usually replace parsing a comma, a name and a colon.

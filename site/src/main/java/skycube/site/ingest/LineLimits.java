@@ -10,8 +10,6 @@ final class LineLimits {
     static final String TIME_FIELD = "ts";
     /** Of a text field, in UTF-8. Twice the longest request line that nginx takes by default. */
     static final int MAX_TEXT_BYTES = 16_384;
-    /** How deeply arrays and objects may nest, counting the record itself. */
-    static final int MAX_DEPTH = 128;
 
     private static final long MAX_BEHIND_MILLIS = Duration.ofDays(7).toMillis();
 

@@ -1,8 +1,11 @@
 package skycube.site.ingest;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.formats.FormatResolver;
+import skycube.formats.JsonGrammar;
 import skycube.formats.LineFormat;
 import skycube.formats.ParsedLine;
 import skycube.site.SiteTime;
@@ -24,6 +28,11 @@ public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
     public static final LineSyntax STRICT = new LineSyntax(false, null);
     public static final LineSyntax LOOSE = new LineSyntax(true, null);
 
+    /** Compiling a format costs as much as reading a thousand lines, and a site's senders use few formats. */
+    private static final Map<List<String>, LineFormat> COMPILED = new ConcurrentHashMap<>();
+
+    private static final int MAX_COMPILED = 64;
+
     /** Reads the lines that {@link FastLineParser} does not. */
     interface CarefulReader {
         /** Adds the line's record, if it has one, and returns nothing, or returns its first flaw. */
@@ -36,19 +45,30 @@ public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
      * @throws IllegalArgumentException if either is wrong
      */
     public static LineSyntax of(String format, String changes, Schema schema) {
-        if (!format.equals("json")) {
-            return new LineSyntax(true, FormatResolver.forRequest("like = " + format.replaceAll("\\R", " "), changes));
+        if (format.equals("json") && changes.isBlank()) {
+            return LOOSE;
         }
-        return changes.isBlank() ? LOOSE : new LineSyntax(true, FormatResolver.forRequest(ownNames(schema), changes));
+        var key =
+                List.of(format.equals("json") ? ownNames(schema) : "like = " + format.replaceAll("\\R", " "), changes);
+        if (COMPILED.size() >= MAX_COMPILED) {
+            COMPILED.clear();
+        }
+        return new LineSyntax(
+                true,
+                COMPILED.computeIfAbsent(key, _ -> FormatResolver.forRequest(key.getFirst(), changes))
+                        .fresh());
     }
 
-    CarefulReader carefulReader(Schema schema) {
+    CarefulReader carefulReader(Schema schema, FastLineParser fast) {
         var records = new ReferenceLineParser(schema, isLoose);
         if (!(mapping instanceof LineFormat format)) {
             return records;
         }
         return (bytes, from, to, now, into) -> switch (format.parse(Arrays.copyOfRange(bytes, from, to))) {
-            case ParsedLine.Request(byte[] json) -> records.read(json, 0, json.length, now, into);
+            case ParsedLine.Request(byte[] json) ->
+                fast.read(JsonGrammar.padded(json), 0, now, into) >= 0
+                        ? Optional.empty()
+                        : records.read(json, 0, json.length, now, into);
             case ParsedLine.Misfit misfit -> Optional.of(misfit.reason());
             case ParsedLine.NoRequest _ -> Optional.empty();
         };

@@ -10,6 +10,8 @@ import java.util.List;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.formats.JsonGrammar;
+import skycube.formats.LineBoundaries;
 import skycube.site.SiteLog.LineRange;
 import skycube.site.SiteTime;
 
@@ -47,7 +49,7 @@ public final class NdjsonReader {
     public NdjsonReader(Schema schema) {
         this.schema = schema;
         fast = new FastLineParser(schema);
-        careful = syntax.carefulReader(schema);
+        careful = syntax.carefulReader(schema, fast);
         records = new BatchBuilder(schema);
     }
 
@@ -64,7 +66,7 @@ public final class NdjsonReader {
     public ParsedBody read(InputStream in, LineSyntax syntax, SiteTime now) throws IOException {
         if (!syntax.equals(this.syntax)) {
             this.syntax = syntax;
-            careful = syntax.carefulReader(schema);
+            careful = syntax.carefulReader(schema, fast);
         }
         records.clear();
         badLines.clear();
@@ -118,10 +120,7 @@ public final class NdjsonReader {
     /** A line that is surely bad is explained only if a receipt lists it, so that a body of garbage is cheap. */
     private int passOver(byte[] buffer, int from, SiteTime now) throws BodyException {
         int start = JsonGrammar.skipSpace(buffer, from);
-        int end = start;
-        while (buffer[end] != '\n') {
-            end++;
-        }
+        int end = LineBoundaries.end(buffer, start) - 1;
         boolean isSurelyBad = !syntax.isLoose() || end - start < SHORTEST_TIME_BYTES;
         if (end > start && isSurelyBad && badLines.size() == ParsedBody.MAX_LISTED) {
             countBadLine();

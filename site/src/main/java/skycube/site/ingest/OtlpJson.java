@@ -18,6 +18,7 @@ import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
 final class OtlpJson implements OtlpMessageReader {
@@ -65,26 +66,40 @@ final class OtlpJson implements OtlpMessageReader {
     }
 
     @Override
-    public void request(Member member) throws IOException {
-        try (json) {
-            json.nextToken();
-            message(member);
-            json.nextToken();
-            require(!json.hasCurrentToken(), "nothing after the request");
-        }
+    public void enterRequest() throws IOException {
+        json.nextToken();
+        enter();
     }
 
     @Override
-    public void message(Member... members) throws IOException {
+    public void enter() throws IOException {
         require(json.hasToken(JsonToken.START_OBJECT), "an object");
-        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            Action action = actionFor(name, members);
-            if (json.nextToken() == JsonToken.START_ARRAY) {
-                while (json.nextToken() != JsonToken.END_ARRAY) {
-                    action.run();
+    }
+
+    @Override
+    public @Nullable Member next(Member... members) throws IOException {
+        while (true) {
+            if (json.getParsingContext().inArray()) {
+                Member member = (Member) json.currentValue();
+                if (json.nextToken() != JsonToken.END_ARRAY) {
+                    return member;
                 }
-            } else if (!json.hasToken(JsonToken.VALUE_NULL)) {
-                action.run();
+            } else if (json.nextFieldName() instanceof String name) {
+                Member member = named(name, members);
+                JsonToken value = json.nextToken();
+                if (member == null) {
+                    json.skipChildren();
+                } else if (value == JsonToken.START_ARRAY) {
+                    json.assignCurrentValue(member);
+                } else if (value != JsonToken.VALUE_NULL) {
+                    return member;
+                }
+            } else {
+                if (json.getParsingContext().inRoot()) {
+                    require(json.nextToken() == null, "nothing after the request");
+                    json.close();
+                }
+                return null;
             }
         }
     }
@@ -147,13 +162,14 @@ final class OtlpJson implements OtlpMessageReader {
     }
 
     /** Protobuf's own JSON allows {@code resource_logs} too, and passing over that would lose every record. */
-    private Action actionFor(String name, Member... members) {
+    private static @Nullable Member named(String name, Member... members) {
+        String joined = name.replace("_", "");
         for (Member member : members) {
-            if (member.name().equalsIgnoreCase(name.replace("_", ""))) {
-                return member.action();
+            if (member.jsonName.equalsIgnoreCase(joined)) {
+                return member;
             }
         }
-        return json::skipChildren;
+        return null;
     }
 
     private void payForLongText() throws IOException {

@@ -1,21 +1,50 @@
 package skycube.site.ingest;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Walks OTLP's messages in one of its two encodings. Each method reads the value of the member just reached. */
 interface OtlpMessageReader {
-    interface Action {
-        void run() throws IOException;
+    /** The members that are read, by their numbers in protobuf and their names in JSON. */
+    enum Member {
+        RESOURCE_LOGS(1, "resourceLogs"),
+        RESOURCE(1, "resource"),
+        SCOPE_LOGS(2, "scopeLogs"),
+        RESOURCE_ATTRIBUTES(1, "attributes"),
+        LOG_RECORDS(2, "logRecords"),
+        TIME(1, "timeUnixNano"),
+        BODY(5, "body"),
+        ATTRIBUTES(6, "attributes"),
+        OBSERVED_TIME(11, "observedTimeUnixNano"),
+        KEY(1, "key"),
+        VALUE(2, "value"),
+        VALUES(1, "values"),
+        STRING(1, "stringValue"),
+        BOOL(2, "boolValue"),
+        INT(3, "intValue"),
+        DOUBLE(4, "doubleValue"),
+        ARRAY(5, "arrayValue"),
+        MAP(6, "kvlistValue"),
+        BYTES(7, "bytesValue");
+
+        final int number;
+        final String jsonName;
+
+        Member(int number, String jsonName) {
+            this.number = number;
+            this.jsonName = jsonName;
+        }
     }
 
-    /** A member by its number in protobuf and its name in JSON, and what to do with each of its values. */
-    record Member(int number, String name, Action action) {}
+    /** Enters the outermost message, which must be the whole body. */
+    void enterRequest() throws IOException;
 
-    /** The outermost message, which must be the whole body. */
-    void request(Member member) throws IOException;
+    /** Enters the message that is the value of the member just reached. */
+    void enter() throws IOException;
 
-    /** Members that are not named are skipped. */
-    void message(Member... members) throws IOException;
+    /** Goes to the next value of one of those members, and skips all others. At the message's end it leaves it, and returns null. */
+    @Nullable
+    Member next(Member... members) throws IOException;
 
     /** Not checked, so that bad text costs only its own record. */
     byte[] text() throws IOException;

@@ -5,11 +5,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /** OTLP's binary encoding. Generated classes would build the whole request in memory, at many times its size. */
 final class OtlpProtobuf implements OtlpMessageReader {
     private final CodedInputStream in;
+    private int[] outerLimits = new int[8];
+    private int depth;
     private int tag;
 
     OtlpProtobuf(InputStream body) {
@@ -17,19 +21,34 @@ final class OtlpProtobuf implements OtlpMessageReader {
     }
 
     @Override
-    public void request(Member member) throws IOException {
-        members(member);
+    public void enterRequest() {}
+
+    @Override
+    public void enter() throws IOException {
+        expect(WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        if (depth == outerLimits.length) {
+            outerLimits = Arrays.copyOf(outerLimits, 2 * depth);
+        }
+        outerLimits[depth++] = in.pushLimit(in.readRawVarint32());
     }
 
     @Override
-    public void message(Member... members) throws IOException {
-        expect(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        int outerLimit = in.pushLimit(in.readRawVarint32());
-        members(members);
-        if (in.getBytesUntilLimit() != 0) {
-            throw new InvalidProtocolBufferException("it ends in the middle of a message");
+    public @Nullable Member next(Member... members) throws IOException {
+        for (tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            for (Member member : members) {
+                if (member.number == WireFormat.getTagFieldNumber(tag)) {
+                    return member;
+                }
+            }
+            in.skipField(tag);
         }
-        in.popLimit(outerLimit);
+        if (depth > 0) {
+            if (in.getBytesUntilLimit() != 0) {
+                throw new InvalidProtocolBufferException("it ends in the middle of a message");
+            }
+            in.popLimit(outerLimits[--depth]);
+        }
+        return null;
     }
 
     @Override
@@ -68,21 +87,6 @@ final class OtlpProtobuf implements OtlpMessageReader {
     @Override
     public long bytesRead() {
         return in.getTotalBytesRead();
-    }
-
-    private void members(Member... members) throws IOException {
-        for (tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            actionFor(members).run();
-        }
-    }
-
-    private Action actionFor(Member... members) {
-        for (Member member : members) {
-            if (member.number() == WireFormat.getTagFieldNumber(tag)) {
-                return member.action();
-            }
-        }
-        return () -> in.skipField(tag);
     }
 
     private void expect(int wireType) throws InvalidProtocolBufferException {

@@ -27,6 +27,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
+import skycube.formats.JsonGrammar;
 import skycube.formats.LogTimeParser;
 import skycube.formats.LogValueParser;
 import skycube.site.SiteTime;
@@ -42,7 +43,7 @@ final class ReferenceLineParser implements LineSyntax.CarefulReader {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(LineLimits.MAX_DEPTH)
+                    .maxNestingDepth(JsonGrammar.MAX_DEPTH)
                     .maxNumberLength(Integer.MAX_VALUE)
                     .maxNameLength(Integer.MAX_VALUE)
                     .build())
@@ -78,7 +79,7 @@ final class ReferenceLineParser implements LineSyntax.CarefulReader {
         } catch (CharacterCodingException _) {
             return Optional.of("the line is not valid UTF-8");
         } catch (StreamConstraintsException _) {
-            return Optional.of("arrays and objects are nested more than " + LineLimits.MAX_DEPTH + " deep");
+            return Optional.of("arrays and objects are nested more than " + JsonGrammar.MAX_DEPTH + " deep");
         } catch (JsonProcessingException e) {
             return Optional.of(describe(e));
         } catch (BodyException e) {

@@ -3,6 +3,7 @@ package skycube.site.ingest;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import skycube.formats.JsonGrammar;
 
 /** Reads times such as {@code 2027-01-04T17:00:00.250+01:00}, several times faster than {@code java.time} does. */
 final class Rfc3339 {

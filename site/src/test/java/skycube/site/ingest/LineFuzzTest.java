@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.formats.JsonGrammar;
 import skycube.site.SiteTime;
 
 /**

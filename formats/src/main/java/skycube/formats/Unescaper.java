@@ -1,23 +1,30 @@
-package skycube.site.ingest;
+package skycube.formats;
 
 import java.util.HexFormat;
 
 /** Holds the UTF-8 that one JSON string stands for. */
-final class Unescaper {
+public final class Unescaper {
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
     /** With room for the character that crosses the limit, and for reading a word at a time. */
-    final byte[] utf8 = new byte[LineLimits.MAX_TEXT_BYTES + JsonGrammar.PADDING];
+    public final byte[] utf8;
+
+    private final int maxBytes;
+
+    public Unescaper(int maxBytes) {
+        this.maxBytes = maxBytes;
+        utf8 = new byte[maxBytes + JsonGrammar.PADDING];
+    }
 
     /**
      * Takes the inside of a string that {@link JsonGrammar#skipRestOfText} has passed.
      *
      * @return its length in {@link #utf8}, or {@link JsonGrammar#BAD} if it is too long
      */
-    int unescape(byte[] bytes, int from, int to) {
+    public int unescape(byte[] bytes, int from, int to) {
         int length = 0;
         int at = from;
-        while (at < to && length <= LineLimits.MAX_TEXT_BYTES) {
+        while (at < to && length <= maxBytes) {
             if (bytes[at] == '\\') {
                 int character = characterAt(bytes, at);
                 length = put(character, length);
@@ -26,7 +33,7 @@ final class Unescaper {
                 utf8[length++] = bytes[at++];
             }
         }
-        return length <= LineLimits.MAX_TEXT_BYTES ? length : JsonGrammar.BAD;
+        return length <= maxBytes ? length : JsonGrammar.BAD;
     }
 
     /** The code point that the escape at this backslash stands for, or {@link JsonGrammar#BAD}. A surrogate pair is one. */

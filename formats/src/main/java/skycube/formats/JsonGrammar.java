@@ -1,8 +1,9 @@
-package skycube.site.ingest;
+package skycube.formats;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * JSON's grammar (RFC 8259) over the raw bytes of one line. Each method takes a place and returns the place after what
@@ -11,25 +12,35 @@ import java.nio.ByteOrder;
  * <p>No method checks for the end of the line: a line feed fits no rule, so it stops them all. The array must go on for
  * {@link #PADDING} bytes after that line feed, since strings are searched a word at a time.
  */
-final class JsonGrammar {
-    static final int BAD = -1;
-    static final int PADDING = Long.BYTES;
+public final class JsonGrammar {
+    public static final int BAD = -1;
+    public static final int PADDING = Long.BYTES;
+
+    /** How deeply arrays and objects may nest, counting the record itself. */
+    public static final int MAX_DEPTH = 128;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long HIGH_BITS = EACH_BYTE << 7;
+    static final long HIGH_BITS = EACH_BYTE << 7;
 
     private JsonGrammar() {}
 
-    static long word(byte[] bytes, int at) {
+    /** A copy of a line without its end, which ends as the methods here need. */
+    public static byte[] padded(byte[] line) {
+        byte[] bytes = Arrays.copyOf(line, line.length + 1 + PADDING);
+        bytes[line.length] = '\n';
+        return bytes;
+    }
+
+    public static long word(byte[] bytes, int at) {
         return (long) WORDS.get(bytes, at);
     }
 
-    static boolean isDigit(byte b) {
+    public static boolean isDigit(byte b) {
         return b >= '0' && b <= '9';
     }
 
-    static int skipSpace(byte[] bytes, int from) {
+    public static int skipSpace(byte[] bytes, int from) {
         int at = from;
         while (bytes[at] <= ' ' && (bytes[at] == ' ' || bytes[at] == '\t' || bytes[at] == '\r')) {
             at++;
@@ -38,7 +49,7 @@ final class JsonGrammar {
     }
 
     /** The first quote, backslash, control character or byte beyond ASCII. */
-    static int skipPlainText(byte[] bytes, int from) {
+    public static int skipPlainText(byte[] bytes, int from) {
         for (int at = from; ; at += Long.BYTES) {
             // A subtraction sets a byte's high bit if that byte was too small. Borrows spoil only the later bytes.
             long word = word(bytes, at);
@@ -52,7 +63,7 @@ final class JsonGrammar {
     }
 
     /** From inside a name, or a string that is kept, to after its closing quote. Surrogates must come in pairs. */
-    static int skipRestOfText(byte[] bytes, int from) {
+    public static int skipRestOfText(byte[] bytes, int from) {
         return skipRestOfString(bytes, from, true);
     }
 
@@ -69,20 +80,20 @@ final class JsonGrammar {
     }
 
     /** From after a member's name to its value. */
-    static int skipColon(byte[] bytes, int from) {
+    public static int skipColon(byte[] bytes, int from) {
         int at = skipSpace(bytes, from);
         return bytes[at] == ':' ? skipSpace(bytes, at + 1) : BAD;
     }
 
     /** @param depth how many arrays and objects the value lies in */
-    static int skipValue(byte[] bytes, int at, int depth) {
+    public static int skipValue(byte[] bytes, int at, int depth) {
         return bytes[at] == '"' ? skipRestOfString(bytes, at + 1, false) : skipUnquoted(bytes, at, depth);
     }
 
     private static int skipUnquoted(byte[] bytes, int at, int depth) {
         return switch (bytes[at]) {
-            case '{' -> depth < LineLimits.MAX_DEPTH ? skipContents(bytes, at + 1, '}', depth + 1) : BAD;
-            case '[' -> depth < LineLimits.MAX_DEPTH ? skipContents(bytes, at + 1, ']', depth + 1) : BAD;
+            case '{' -> depth < MAX_DEPTH ? skipContents(bytes, at + 1, '}', depth + 1) : BAD;
+            case '[' -> depth < MAX_DEPTH ? skipContents(bytes, at + 1, ']', depth + 1) : BAD;
             case 't' -> skipLiteral(bytes, at, "true");
             case 'f' -> skipLiteral(bytes, at, "false");
             case 'n' -> skipLiteral(bytes, at, "null");
