@@ -1,7 +1,6 @@
 package skycube.cube;
 
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,15 +61,11 @@ public record View(
         return new View(filter, keys, Stream.concat(measures.stream(), counts).toList(), distributions, listing);
     }
 
-    /** How many groups it can have, if its filter lists all the values of its only key. */
-    public OptionalInt mostGroups() {
+    /** Whether its filter leaves it at most so many groups, whatever the records are. It looks only at views with a single key. */
+    public boolean hasAtMostGroups(int most) {
         return (filter instanceof Filter.And(var terms) ? terms.stream() : Stream.of(filter))
-                .mapMultiToInt((term, sizes) -> {
-                    if (term instanceof Filter.In in && keys.equals(List.of(in.column()))) {
-                        sizes.accept(in.values().size());
-                    }
-                })
-                .min();
+                .flatMap(term -> ListedValues.of(term, most).stream())
+                .anyMatch(listed -> keys.equals(List.of(listed.column())));
     }
 
     public boolean listsRecords() {

@@ -33,7 +33,9 @@ record BundledDemands(BundleMember member, List<ViewDemand> own) {
                 bundledFrom = period.starts().start();
                 WindowSeries windows = demand.windows().startingFrom(bundledFrom);
                 long until = Math.min(demand.until(), period.starts().end());
-                if (windows.first() < until) {
+                // A one-time question that lies before the bundle has no further window.
+                if (windows.first() < until
+                        && (windows.slide() <= windows.length() || windows.equals(demand.windows()))) {
                     BundleIndex.BundledView view = period.entry().viewFor(member);
                     bundled.add(demand.underView(view.id(), view.view(), windows, until));
                 }

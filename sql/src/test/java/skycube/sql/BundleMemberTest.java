@@ -21,7 +21,7 @@ class BundleMemberTest {
                 COUNT + "status >= 500 AND domain = 'b'",
                 COUNT + "NOT (status < 500 OR 'b' <> domain)",
                 COUNT + "domain LIKE 'b' AND status > 499 AND region = 'europe'",
-                COUNT + "domain IN ('b') AND status >= 500 GROUP BY site",
+                COUNT + "domain IN ('b', 'c') AND status >= 500 GROUP BY site",
                 COUNT
                         + "(domain = 'c' OR domain = 'b') AND status >= 500 GROUP BY domain HAVING n > 3 ORDER BY n LIMIT 1"
             })
@@ -47,7 +47,8 @@ class BundleMemberTest {
                 COUNT + "domain = 'b' OR status >= 500",
                 COUNT + "domain <> 'b'",
                 COUNT + "domain LIKE 'b%'",
-                COUNT + "domain IN ('a', 'b')",
+                COUNT + "bytes = 5",
+                COUNT + "status >= 500",
                 COUNT + "domain = 'b' GROUP BY status",
                 COUNT + "domain = 'b' GROUP BY domain, path",
                 COUNT + "parent_domain = 'b' GROUP BY domain",
@@ -63,7 +64,18 @@ class BundleMemberTest {
         View bundle = FIRST.viewOf(List.of("a", "b"));
 
         assertThat(bundle).isEqualTo(viewOf(COUNT + "status >= 500 AND domain IN ('a', 'b') GROUP BY domain"));
-        assertThat(bundle.mostGroups()).hasValue(2);
+        assertThat(bundle.hasAtMostGroups(2)).isTrue();
+        assertThat(bundle.hasAtMostGroups(1)).isFalse();
+    }
+
+    @Test
+    void integersAreConstantsToo() {
+        BundleMember member =
+                memberOf(COUNT + "status BETWEEN 500 AND 502 OR status = 404").orElseThrow();
+
+        assertThat(member.constants()).containsExactly("404", "500", "501", "502");
+        assertThat(member.viewOf(List.of("10", "9", "7")))
+                .isEqualTo(viewOf(COUNT + "status IN (7, 9, 10) GROUP BY status"));
     }
 
     private static Optional<BundleMember> memberOf(String sql) {

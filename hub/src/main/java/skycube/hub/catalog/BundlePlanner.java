@@ -55,18 +55,22 @@ final class BundlePlanner {
 
     /** The queries of one member that are in the same bundle, or in none. They move together. */
     private record Unit(Place place, List<Long> lengths, long refreshMillis, long oldestAt) {
-        static Unit of(Place place, List<Candidate> queries) {
+        /** A young query's refresh does not count beside older ones, since many are soon deleted again. */
+        static Unit of(Place place, List<Candidate> queries, long time) {
+            long oldestAt = queries.stream()
+                    .mapToLong(one -> one.query.createdAt())
+                    .min()
+                    .orElseThrow();
+            long countsUpTo = place.bundle.isEmpty() ? Long.MAX_VALUE : Math.max(oldestAt, time - PATIENCE_MILLIS);
             return new Unit(
                     place,
                     queries.stream().map(Candidate::length).distinct().sorted().toList(),
                     queries.stream()
+                            .filter(one -> one.query.createdAt() <= countsUpTo)
                             .mapToLong(one -> refreshOf(one.query))
                             .min()
                             .orElseThrow(),
-                    queries.stream()
-                            .mapToLong(one -> one.query.createdAt())
-                            .min()
-                            .orElseThrow());
+                    oldestAt);
         }
     }
 
@@ -81,7 +85,7 @@ final class BundlePlanner {
         this.self = self;
         this.time = time;
         grouped(candidates, one -> new Place(one.member.family(), one.member.constants(), one.bundleAt(self, index)))
-                .forEach((place, queries) -> units.add(Unit.of(place, queries)));
+                .forEach((place, queries) -> units.add(Unit.of(place, queries, time)));
         for (Unit unit : units) {
             unit.place
                     .bundle

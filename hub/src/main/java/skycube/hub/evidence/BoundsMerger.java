@@ -60,8 +60,9 @@ public final class BoundsMerger {
         windowKeys = slice.keys();
         panels = panels(plan, contributions);
         List<GroupBounds> merged = mergePanels(slice::merge);
+        long[] caps = slice.capsOfUnseen(merged);
         joined = JoinedBounds.of(
-                plan.groupBy(), plan.view().keys(), windowKeys, merged, slice.hasAllGroups(merged) ? null : unseen());
+                plan.groupBy(), plan.view().keys(), windowKeys, merged, caps[0] == 0 ? null : within(plan, caps));
         groups = joined.groups();
         pruning = new RatioPruning(plan, List.of(), 0);
     }

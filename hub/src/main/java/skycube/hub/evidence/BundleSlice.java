@@ -1,14 +1,13 @@
 package skycube.hub.evidence;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
 import skycube.cube.Fold;
-import skycube.cube.GroupKeyBuilder;
+import skycube.cube.ListedValues;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.SiteLocation;
 import skycube.cube.View;
@@ -27,29 +26,39 @@ import skycube.sql.LargeSumBounds;
  * go before it heard of the bundle has nothing else to give.
  */
 public final class BundleSlice {
+    /** No site has a group with this number. */
+    private static final int NO_GROUP = Integer.MAX_VALUE;
+
     private final ViewShape shape;
     private final WindowSnapshot bundle;
     private final WindowSnapshot own;
     private final NumberedKeySet keys = new NumberedKeySet();
 
-    /** By row of {@link #keys}, its number in the bundle's window and in that of the own view. Either may be absent. */
-    private final int[] inBundle;
+    /** Where to find its totals in the bundle's window, and in that of the own view. */
+    private final List<Source> inBundle = new ArrayList<>(1);
 
-    private final int[] inOwn;
+    private final List<Source> inOwn = new ArrayList<>(1);
+
+    /** A group of a window that goes into a row of {@link #keys}. Without GROUP BY, those of all constants go into one. */
+    private record Source(int group, int row) {}
 
     /** @param view the member's own */
     public BundleSlice(View view, BundleMember member, WindowSnapshot bundle, WindowSnapshot own) {
         shape = view.shape();
         this.bundle = bundle;
         this.own = own;
-        inBundle = new int[member.constants().size()];
-        inOwn = new int[inBundle.length];
         for (String constant : member.constants()) {
-            byte[] key = new GroupKeyBuilder().text(constant).toArray();
-            int row = keys.add(view.keys().isEmpty() ? new byte[0] : key);
-            inBundle[row] = bundle.hasTotals() ? bundle.keys().find(key) : NumberedKeySet.ABSENT;
-            inOwn[row] = own.hasTotals() ? own.keys().find(keys.get(row)) : NumberedKeySet.ABSENT;
+            byte[] key = ListedValues.keyOf(member.column(), constant);
+            inBundle.add(new Source(groupOf(key, bundle), keys.add(view.keys().isEmpty() ? new byte[0] : key)));
         }
+        for (int row = 0; row < keys.size(); row++) {
+            inOwn.add(new Source(groupOf(keys.get(row), own), row));
+        }
+    }
+
+    private static int groupOf(byte[] key, WindowSnapshot window) {
+        int group = window.hasTotals() ? window.keys().find(key) : NumberedKeySet.ABSENT;
+        return group == NumberedKeySet.ABSENT ? NO_GROUP : group;
     }
 
     NumberedKeySet keys() {
@@ -76,9 +85,11 @@ public final class BundleSlice {
 
     private long recordsAt(SiteContribution site) {
         long records = 0;
-        for (int row = 0; site.siteTotals() instanceof SiteTotals totals && row < keys.size(); row++) {
-            int found = find(totals, groupsAt(site)[row]);
-            records += found == NumberedKeySet.ABSENT ? 0 : totals.groups().known(found, 0);
+        if (site.siteTotals() instanceof SiteTotals totals) {
+            for (Source source : sourcesAt(site)) {
+                int found = totals.groups().find(source.group);
+                records += found == NumberedKeySet.ABSENT ? 0 : totals.groups().known(found, 0);
+            }
         }
         return records;
     }
@@ -88,8 +99,8 @@ public final class BundleSlice {
         long[][] known = GroupBounds.empty(shape, shape.width(), keys.size());
         long[][] furthest = GroupBounds.empty(shape, shape.width(), keys.size());
         for (SiteContribution site : panel) {
-            for (int row = 0; site.siteTotals() instanceof SiteTotals totals && row < keys.size(); row++) {
-                add(totals, find(totals, groupsAt(site)[row]), row, known, furthest);
+            if (site.siteTotals() instanceof SiteTotals totals) {
+                sourcesAt(site).forEach(source -> add(totals, source, known, furthest));
             }
         }
         var large = new LargeSumBounds();
@@ -103,21 +114,31 @@ public final class BundleSlice {
         return GroupBounds.between(place, shape, known, furthest, large);
     }
 
-    /** Whether each of its groups is known to have records in each of those panels, so that the sites' caps stand for no other. */
-    boolean hasAllGroups(List<GroupBounds> panels) {
-        return panels.stream()
-                .allMatch(panel -> IntStream.range(0, keys.size()).allMatch(row -> panel.low()[0][row] > 0));
+    /** By measure, how far any of the panels' rows can be that is not known to have records. The count is 0 if none can have any. */
+    long[] capsOfUnseen(List<GroupBounds> panels) {
+        long[] caps = shape.identities();
+        for (GroupBounds panel : panels) {
+            for (int row = 0; row < keys.size(); row++) {
+                for (int measure = 0; panel.low()[0][row] == 0 && measure < caps.length; measure++) {
+                    Fold fold = shape.folds().get(measure);
+                    caps[measure] =
+                            fold.furthest(caps[measure], (fold == Fold.MIN ? panel.low() : panel.high())[measure][row]);
+                }
+            }
+        }
+        return caps;
     }
 
-    private void add(SiteTotals totals, int found, int row, long[][] known, long[][] furthest) {
-        long @Nullable [] caps = totals.caps();
+    private void add(SiteTotals totals, Source source, long[][] known, long[][] furthest) {
+        int found = totals.groups().find(source.group);
+        int row = source.row;
         for (int measure = 0; measure < shape.width(); measure++) {
             Fold fold = shape.folds().get(measure);
             if (found != NumberedKeySet.ABSENT) {
                 known[measure][row] =
                         fold.merge(known[measure][row], totals.groups().known(found, measure));
                 furthest[measure][row] = fold.merge(furthest[measure][row], totals.furthest(found, measure));
-            } else if (caps != null) {
+            } else if (totals.caps() instanceof long[] caps) {
                 furthest[measure][row] = fold.merge(furthest[measure][row], caps[measure]);
             }
         }
@@ -127,21 +148,17 @@ public final class BundleSlice {
         BigInteger low = BigInteger.ZERO;
         BigInteger high = BigInteger.ZERO;
         for (SiteContribution site : panel) {
-            if (site.siteTotals() instanceof SiteTotals totals) {
-                // No site has a group with the greatest number.
-                int group = groupsAt(site)[row] == NumberedKeySet.ABSENT ? Integer.MAX_VALUE : groupsAt(site)[row];
-                low = low.add(totals.leastSum(group, measure));
-                high = high.add(totals.greatestSum(group, measure));
+            for (Source source : sourcesAt(site)) {
+                if (source.row == row && site.siteTotals() instanceof SiteTotals totals) {
+                    low = low.add(totals.leastSum(source.group, measure));
+                    high = high.add(totals.greatestSum(source.group, measure));
+                }
             }
         }
         large.put(measure, row, low, high);
     }
 
-    private int[] groupsAt(SiteContribution site) {
+    private List<Source> sourcesAt(SiteContribution site) {
         return isFromOwnView(site.site()) ? inOwn : inBundle;
-    }
-
-    private static int find(SiteTotals totals, int group) {
-        return group == NumberedKeySet.ABSENT ? group : totals.groups().find(group);
     }
 }

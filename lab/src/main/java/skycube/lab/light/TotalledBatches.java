@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
-import skycube.cube.GroupKeyBuilder;
+import skycube.cube.ListedValues;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
@@ -24,6 +24,7 @@ import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.SliceAccumulator;
 import skycube.lab.traffic.Profile;
 import skycube.sql.BundleMember;
+import skycube.wire.Bundle;
 
 /** Some batches of traffic, totalled once for each view, for any number of sites and threads to read. */
 public final class TotalledBatches {
@@ -107,14 +108,14 @@ public final class TotalledBatches {
     }
 
     private Optional<Track> pickedFromFamily(View view) {
-        if (!(BundleMember.ofAnySize(view).orElse(null) instanceof BundleMember bundle
+        if (!(BundleMember.of(view, Bundle.MAX_CONSTANTS).orElse(null) instanceof BundleMember bundle
                 && !view.keys().isEmpty()
                 && families.get(bundle.family()) instanceof BundleMember all
                 && Set.copyOf(all.constants()).containsAll(bundle.constants()))) {
             return Optional.empty();
         }
         List<byte[]> keys = bundle.constants().stream()
-                .map(constant -> new GroupKeyBuilder().text(constant).toArray())
+                .map(constant -> ListedValues.keyOf(bundle.column(), constant))
                 .toList();
         PartialTotals[] partials = Stream.of(requireNonNull(tracks.get(all.viewOf(all.constants()))).partials)
                 .map(whole -> {

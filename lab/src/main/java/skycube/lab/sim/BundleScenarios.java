@@ -60,7 +60,7 @@ final class BundleScenarios {
     }
 
     private List<StandingQuery> family() {
-        String column = random.one("domain", "parent_domain");
+        String column = random.one("domain", "domain", "parent_domain", "parent_domain", "status");
         SelectedValue[] values = IntStream.range(0, random.nextInt(1, 3))
                 .mapToObj(_ -> random.one(VALUES))
                 .distinct()
@@ -93,26 +93,33 @@ final class BundleScenarios {
         return queries;
     }
 
-    /** The first constant is the victim of any flood. A query by status, or by the domains of a parent, is a near miss. */
+    /** The first constant is the victim of any flood. A query by section, or by the domains of a parent, is a near miss. */
     private QueryModel member(String column, int number, Where rest, SelectedValue[] values) {
         String keys = random.one(
-                "", "", "", column, column, column, "region", "site " + column, random.one("status", "domain"));
-        List<String> constants = IntStream.range(0, keys.contains(column) ? random.nextInt(1, 4) : 1)
+                "", "", "", column, column, column, "region", "site " + column, random.one("section", "domain"));
+        List<Object> constants = IntStream.range(0, random.one(1, 1, 2, 3))
                 .map(index -> index == 0 ? number : random.nextInt(30))
-                .mapToObj(rank -> column.equals("domain")
-                        ? "d" + rank + ".c" + rank / 4 + ".example"
-                        : rank == 0 ? "victim.example" : "c" + (rank - 1) + ".example")
+                .mapToObj(rank -> constantOf(column, rank))
                 .toList();
-        String list = constants.stream().map(one -> "'" + one + "'").collect(Collectors.joining(", "));
+        List<String> literals = constants.stream()
+                .map(one -> one instanceof String ? "'" + one + "'" : one.toString())
+                .toList();
         String test = random.nextBoolean()
-                ? column + " IN (" + list + ")"
-                : constants.stream()
-                        .map(one -> "'" + one + "' = " + column)
-                        .collect(Collectors.joining(" OR ", "(", ")"));
+                ? column + " IN (" + String.join(", ", literals) + ")"
+                : literals.stream().map(one -> one + " = " + column).collect(Collectors.joining(" OR ", "(", ")"));
         return QueryModel.by(keys, values)
                 .where(Where.records(
                         rest.sql().isEmpty() ? test : rest.sql() + " AND " + test,
                         hit -> constants.contains(hit.get(column))
                                 && rest.test().test(hit)));
+    }
+
+    private static Object constantOf(String column, int rank) {
+        return switch (column) {
+            case "domain" -> "d" + rank + ".c" + rank / 4 + ".example";
+            case "status" ->
+                (Object) (List.of(200L, 206L, 304L, 404L, 500L, 503L).get(rank % 6) + rank / 6);
+            default -> rank == 0 ? "victim.example" : "c" + (rank - 1) + ".example";
+        };
     }
 }

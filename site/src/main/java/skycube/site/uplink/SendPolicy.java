@@ -89,7 +89,7 @@ final class SendPolicy {
     }
 
     private static boolean isShort(View view) {
-        return view.distributions().isEmpty() && view.mostGroups().orElse(Integer.MAX_VALUE) <= Bundle.MAX_CONSTANTS;
+        return view.distributions().isEmpty() && view.hasAtMostGroups(Bundle.MAX_CONSTANTS);
     }
 
     void steer(Steer steer) {
