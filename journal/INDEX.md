@@ -90,6 +90,7 @@
 
 ### the fleet
 
+- [A drain is a promise of the site's log, which the fleet then records](decisions/drains.md)
 - [A model of the override, and why a rebooted hub still waits](decisions/votes-model.md)
 - [Only a quorum decides, and a lost quorum makes a new cluster](decisions/only-a-quorum-decides.md)
 - [Six witnesses for each site's log](decisions/log-witnesses.md)

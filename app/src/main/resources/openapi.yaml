@@ -430,6 +430,21 @@ paths:
             application/json:
               schema: {type: object, required: [site, region, since, until], properties: {site: {type: string}, region: {type: string}, since: {type: [integer, "null"]}, until: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{site}/drain:
+    post:
+      tags: [hub]
+      summary: Take a site out of service for planned work, with operator.token
+      parameters: [{name: site, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [for], properties: {for: {type: string, example: 2h}}}}}
+      responses:
+        "200":
+          description: The site may be switched off until then.
+          content:
+            application/json:
+              schema: {type: object, required: [site, until], properties: {site: {type: string}, until: {type: integer}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sites/{site}/write-off:
     post:
       tags: [hub]
@@ -708,6 +723,7 @@ components:
         missing: {$ref: "#/components/schemas/Names"}
         missing_because: {type: object, description: "By site, in a hub's answer to a one-time question.", additionalProperties: {enum: [unreachable, timeout, expired, too_costly]}}
         written_off: {$ref: "#/components/schemas/Names"}
+        drained: {$ref: "#/components/schemas/Names"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         row_count: {type: integer}
         cursor: {type: [string, "null"]}
@@ -771,6 +787,7 @@ components:
         since: {type: [integer, "null"]}
         until: {type: [integer, "null"]}
         written_off_from: {type: [integer, "null"]}
+        drained_until: {type: [integer, "null"]}
         data_losses: {$ref: "#/components/schemas/DataLosses"}
         finals_held_after: {type: [integer, "null"], description: Later windows stay open until the hubs agree on the history of its log.}
         finals_may_differ:

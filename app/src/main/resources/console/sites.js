@@ -8,7 +8,7 @@ const FAULTS = ['squeeze', 'flood', 'cut'];
 const FEW = 12;
 const TILES_SHOWN = 60;
 /** Each state's colour, with the worst state first. */
-const TONES = {refused: 'missing', missing: 'missing', 'silent producers': 'missing', degraded: 'degraded', ok: 'ok', retired: 'retired'};
+const TONES = {refused: 'missing', missing: 'missing', 'silent producers': 'missing', degraded: 'degraded', ok: 'ok', retired: 'retired', drained: 'retired'};
 const tiles = new Map();
 
 export async function showSites(sites) {
@@ -53,6 +53,7 @@ function drawSummary(sites) {
 }
 
 function stateOf(site) {
+  if (site.drained_until && !site.refused) return 'drained';
   if (!site.reachable) return site.retired ? 'retired' : site.refused ? 'refused' : 'missing';
   return site.silent_producers > 0 ? 'silent producers' : site.degraded_by.length > 0 ? 'degraded' : 'ok';
 }

@@ -6,11 +6,15 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import skycube.wire.TopologyRefusedException;
 
 /** The {@code skycube} command. */
@@ -47,15 +51,27 @@ public final class Main {
                 .findFirst();
     }
 
+    private static List<String> wordsOf(ServiceLoader.Provider<Subcommand> command) {
+        return List.of(command.type().getAnnotation(Command.class).name().split(" "));
+    }
+
     /** Builds only the subcommand that the arguments name, if they name one, so that a node pays for no other. */
     public static CommandLine commandLine(String... arguments) {
         var all = ServiceLoader.load(Subcommand.class).stream().toList();
-        String wanted = arguments.length == 0 ? "" : arguments[0];
         var named = all.stream()
-                .filter(each -> each.type().getAnnotation(Command.class).name().equals(wanted))
+                .filter(each -> Collections.indexOfSubList(List.of(arguments), wordsOf(each)) == 0)
+                .max(Comparator.comparingInt(each -> wordsOf(each).size()))
+                .stream()
                 .toList();
         var commandLine = new CommandLine(new Main());
-        (named.isEmpty() ? all : named).forEach(each -> commandLine.addSubcommand(each.get()));
+        if (!named.isEmpty() && wordsOf(named.getFirst()).size() == 2) {
+            // As a subcommand of the real `site`, `site drain` would need a node's options.
+            List<String> words = wordsOf(named.getFirst());
+            var command = new CommandLine(named.getFirst().get()).setCommandName(words.getLast());
+            commandLine.addSubcommand(words.getFirst(), CommandSpec.create().addSubcommand(words.getLast(), command));
+        } else {
+            (named.isEmpty() ? all : named).forEach(each -> commandLine.addSubcommand(each.get()));
+        }
         return commandLine
                 .setExpandAtFiles(named.stream()
                         .anyMatch(each -> Subcommand.WithArgumentFiles.class.isAssignableFrom(each.type())))

@@ -128,6 +128,13 @@ public final class CombinedPartCoverage {
         return writtenOff;
     }
 
+    /** A part that counts the site, or lacks it, was made under another fleet. */
+    List<String> drained() {
+        return union(Answer::drained).stream()
+                .filter(site -> !bySite.containsKey(site) && !isLacking(site))
+                .toList();
+    }
+
     private List<String> union(Function<Answer, List<String>> names) {
         return parts.stream()
                 .flatMap(answer -> names.apply(answer).stream())

@@ -89,7 +89,8 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                 List.of(),
                 List.of(),
                 coverage.missingBecause(),
-                coverage.sitesWithoutRecords());
+                coverage.sitesWithoutRecords(),
+                coverage.drained());
     }
 
     private static boolean isExact(List<Answer> parts) {

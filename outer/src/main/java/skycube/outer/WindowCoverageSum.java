@@ -63,7 +63,11 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 answer.rollupColumns(),
                 answer.rollups(),
                 answer.missingBecause(),
-                List.of());
+                List.of(),
+                answer.drained().stream()
+                        .filter(name ->
+                                all.sites.stream().noneMatch(site -> site.site().equals(name)))
+                        .toList());
     }
 
     private static boolean isSound(Coverage site, Answer answer) {

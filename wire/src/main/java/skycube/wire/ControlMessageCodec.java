@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Span;
 import skycube.wire.VoteReply.Verdict;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.FinalWindowClaims;
@@ -34,6 +35,8 @@ public final class ControlMessageCodec {
                         .addAllLogs(SealDigestHistoryCodec.toProto(witness.logs()))
                         .addAllStarts(timesToProto(witness.starts()));
             case VoteRequest.ReadLog read -> out.setReadLog(SealDigestHistoryCodec.toProto(read.times()));
+            case VoteRequest.Drain(var _, Span span) ->
+                out.getDrainBuilder().setFrom(span.start()).setUntil(span.end());
         }
         return out.build().toByteArray();
     }
@@ -55,8 +58,17 @@ public final class ControlMessageCodec {
                         SealDigestHistoryCodec.trailsOf(in.getWitness().getLogsList()),
                         timesOf(in.getWitness().getStartsList()));
             case READ_LOG -> new VoteRequest.ReadLog(in.getId(), SealDigestHistoryCodec.timesOf(in.getReadLog()));
+            case DRAIN -> new VoteRequest.Drain(in.getId(), spanOf(in.getDrain()));
             case KIND_NOT_SET -> throw new CorruptException("a request for a vote is of no known kind");
         };
+    }
+
+    private static Span spanOf(Proto.Drain drain) {
+        var span = new Span(Span.sliceOf(drain.getFrom()), Span.sliceOf(drain.getUntil()));
+        if (span.start() < 0 || span.end() < span.start() || span.length() > DrainedTimes.LONGEST_DRAIN_MILLIS) {
+            throw new CorruptException("expected a drain of at most six days, found " + span);
+        }
+        return span;
     }
 
     public static byte[] encode(VoteReply reply) {
@@ -71,6 +83,7 @@ public final class ControlMessageCodec {
                 out.getLogReadBuilder()
                         .setKnownFrom(read.knownFrom())
                         .setFound(SealDigestHistoryCodec.toProto(read.found()));
+            case VoteReply.Drained drained -> out.getDrainedBuilder().addAllBookedSlices(drained.bookedSlices());
         }
         return out.build().toByteArray();
     }
@@ -89,6 +102,8 @@ public final class ControlMessageCodec {
                         in.getId(),
                         in.getLogRead().getKnownFrom(),
                         SealDigestHistoryCodec.trailOf(in.getLogRead().getFound()));
+            case DRAINED ->
+                new VoteReply.Drained(in.getId(), List.copyOf(in.getDrained().getBookedSlicesList()));
             case KIND_NOT_SET -> throw new CorruptException("a voter's reply is of no known kind");
         };
     }

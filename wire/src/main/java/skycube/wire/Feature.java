@@ -10,6 +10,8 @@ public enum Feature {
 
     /** The hubs tell the sites which views are watched, by {@link FlowMessage.Watched}, and the sites report all others less. */
     UNWATCHED_VIEWS(10),
+    /** A site can be drained: see {@link VoteRequest.Drain} and {@link DrainedTimes}. */
+    DRAINS(10),
 
     /** A pane has bounds on each of its large chunks. */
     PANE_BOUNDS(10),

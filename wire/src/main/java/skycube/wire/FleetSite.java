@@ -16,11 +16,11 @@ import skycube.cube.Span;
  * that start at {@code until} or later.
  *
  * <pre>
- * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo [lostUpTo]]] losses(from agreedBy log)*
+ * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo [lostUpTo]]] losses(from agreedBy log)* [drained]
  * </pre>
  *
  * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, 3 with
- * {@code lostUpTo}, or else 2.
+ * {@code lostUpTo}, or else 2. It is greater by 4 if {@link DrainedTimes} follow.
  *
  * @param firstLocation where the site was when it joined the fleet
  * @param regionChanges the oldest first
@@ -32,12 +32,15 @@ public record FleetSite(
         long since,
         long until,
         Optional<WriteOff> writeOff,
-        List<DataLoss> losses) {
+        List<DataLoss> losses,
+        DrainedTimes drained) {
     /** Beyond this the two oldest are merged into one that spans both. */
     public static final int MAX_LOSSES = 16;
 
     /** A site refuses a record whose time lies further ahead than this. */
     public static final long MAX_AHEAD_MILLIS = 600_000;
+
+    private static final int IS_DRAINED = 4;
 
     /** In the windows that start at {@code from} or later, the site is in that region. */
     public record RegionChange(long from, String region) {}
@@ -83,7 +86,8 @@ public record FleetSite(
     }
 
     public static FleetSite of(ClusterLayout.Site site) {
-        return new FleetSite(site.place(), List.of(), site.since(), site.until(), Optional.empty(), List.of());
+        return new FleetSite(
+                site.place(), List.of(), site.since(), site.until(), Optional.empty(), List.of(), DrainedTimes.NONE);
     }
 
     public String name() {
@@ -114,7 +118,7 @@ public record FleetSite(
         var next = new ArrayList<>(regionChanges);
         long earliest = next.isEmpty() ? time : Math.max(time, next.getLast().from + 1);
         next.add(new RegionChange(Math.ceilDiv(earliest, Span.SLICE_MILLIS) * Span.SLICE_MILLIS, region));
-        return new FleetSite(firstLocation, next, since, until, writeOff, losses);
+        return new FleetSite(firstLocation, next, since, until, writeOff, losses, drained);
     }
 
     public boolean existsIn(Span window) {
@@ -125,9 +129,18 @@ public record FleetSite(
         return writeOff.filter(off -> window.end() > off.from).isPresent();
     }
 
+    /** Whether the site has no record for the window, since it was drained. A write-off makes no difference to that. */
+    public boolean isDrainedIn(Span window) {
+        return drained.enclose(window) && existsIn(window);
+    }
+
+    public boolean isDrainedAt(long time) {
+        return time < drained.end();
+    }
+
     /** Whether the window's answer waits for this site's records. */
     public boolean countsIn(Span window) {
-        return existsIn(window) && !isWrittenOffIn(window);
+        return existsIn(window) && !isWrittenOffIn(window) && !drained.enclose(window);
     }
 
     /** Whether the site is retired or written off for that window, and so for all later ones. */
@@ -141,7 +154,8 @@ public record FleetSite(
 
     /** Whether a hub could have made the window final with records of this site that no longer count. */
     public boolean wasChangedAfter(Span window) {
-        return writeOff.filter(off -> window.end() > off.from && window.end() <= off.agreedBy)
+        return writeOff.filter(off ->
+                                window.end() > off.from && window.end() <= off.agreedBy && !drained.enclose(window))
                         .isPresent()
                 || lostDataAfter(window);
     }
@@ -158,16 +172,17 @@ public record FleetSite(
     }
 
     public FleetSite withTimes(long newSince, long newUntil) {
-        return new FleetSite(firstLocation, regionChanges, newSince, newUntil, writeOff, losses);
+        return new FleetSite(firstLocation, regionChanges, newSince, newUntil, writeOff, losses, drained);
     }
 
     /** A second write-off can only move the first to an earlier time. */
     public FleetSite with(WriteOff next) {
         return writeOff.filter(off -> off.from <= next.from).isPresent()
                 ? this
-                : new FleetSite(firstLocation, regionChanges, since, until, Optional.of(next), losses);
+                : new FleetSite(firstLocation, regionChanges, since, until, Optional.of(next), losses, drained);
     }
 
+    /** The log may have lost its promise to book nothing, so no drain holds from the loss on. */
     public FleetSite with(DataLoss loss) {
         var next = new ArrayList<>(losses);
         next.add(loss);
@@ -176,57 +191,75 @@ public record FleetSite(
             DataLoss second = next.getFirst();
             next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
         }
-        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, next);
+        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, next, drained.before(loss.from));
+    }
+
+    public FleetSite with(DrainedTimes more) {
+        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, losses, drained.with(more));
     }
 
     long firstDifferenceFrom(FleetSite earlier) {
         return earliestChange(
                 earlier,
                 newWriteOff(earlier).map(WriteOff::from),
-                newLosses(earlier).map(DataLoss::from));
+                newLosses(earlier).map(DataLoss::from),
+                drained.firstTimeNotIn(earlier.drained));
     }
 
+    /** No window that a drain changes ends before its first slice does. */
     long deadlineAfter(FleetSite earlier) {
+        long drainedFrom = drained.firstTimeNotIn(earlier.drained);
         return earliestChange(
                 earlier,
                 newWriteOff(earlier).map(WriteOff::agreedBy),
-                newLosses(earlier).map(DataLoss::agreedBy));
+                newLosses(earlier).map(DataLoss::agreedBy),
+                drainedFrom == Long.MAX_VALUE ? drainedFrom : drainedFrom + Span.SLICE_MILLIS - 1);
     }
 
     void write(ByteWriter out) {
         out.text(name()).text(firstLocation.region());
         out.list(regionChanges, change -> out.signed(change.from).text(change.region));
         out.signed(since).signed(until);
-        writeOff.ifPresentOrElse(off -> write(off, out), () -> out.varint(0));
+        int flag = drained.spans().isEmpty() ? 0 : IS_DRAINED;
+        writeOff.ifPresentOrElse(off -> write(off, flag, out), () -> out.varint(flag));
         out.list(losses, loss -> loss.log.write(out.signed(loss.from).signed(loss.agreedBy)));
+        if (flag != 0) {
+            drained.write(out);
+        }
     }
 
     static FleetSite read(ByteReader in) {
+        var location = new SiteLocation(in.text(), in.text());
+        List<RegionChange> changes = in.list(() -> new RegionChange(in.signed(), in.text()));
+        long since = in.signed();
+        long until = in.signed();
+        int form = in.below(2 * IS_DRAINED);
         return new FleetSite(
-                new SiteLocation(in.text(), in.text()),
-                in.list(() -> new RegionChange(in.signed(), in.text())),
-                in.signed(),
-                in.signed(),
-                readWriteOff(in),
-                in.list(() -> readLoss(in)));
+                location,
+                changes,
+                since,
+                until,
+                readWriteOff(form % IS_DRAINED, in),
+                in.list(() -> readLoss(in)),
+                form < IS_DRAINED ? DrainedTimes.NONE : DrainedTimes.read(in));
     }
 
-    private static void write(WriteOff off, ByteWriter out) {
+    private static void write(WriteOff off, int flag, ByteWriter out) {
         if (off.lostUpTo != Long.MIN_VALUE) {
-            out.varint(3)
+            out.varint(flag + 3)
                     .signed(off.from)
                     .signed(off.agreedBy)
                     .signed(off.heardUpTo)
                     .signed(off.lostUpTo);
         } else if (off.heardUpTo == off.agreedBy) {
-            out.varint(1).signed(off.from).signed(off.agreedBy);
+            out.varint(flag + 1).signed(off.from).signed(off.agreedBy);
         } else {
-            out.varint(2).signed(off.from).signed(off.agreedBy).signed(off.heardUpTo);
+            out.varint(flag + 2).signed(off.from).signed(off.agreedBy).signed(off.heardUpTo);
         }
     }
 
-    private static Optional<WriteOff> readWriteOff(ByteReader in) {
-        return switch (in.below(4)) {
+    private static Optional<WriteOff> readWriteOff(int form, ByteReader in) {
+        return switch (form) {
             case 0 -> Optional.empty();
             case 1 -> Optional.of(new WriteOff(in.signed(), in.signed()));
             case 2 -> Optional.of(new WriteOff(in.signed(), in.signed(), in.signed(), Long.MIN_VALUE));
@@ -254,12 +287,13 @@ public record FleetSite(
         return losses.stream().anyMatch(known -> known.epoch() == loss.epoch());
     }
 
-    private long earliestChange(FleetSite earlier, Stream<Long> writeOffTimes, Stream<Long> lossTimes) {
+    private long earliestChange(FleetSite earlier, Stream<Long> writeOffTimes, Stream<Long> lossTimes, long drainTime) {
         return LongStream.concat(
                         LongStream.of(
                                 earlierIfMoved(since, earlier.since),
                                 earlierIfMoved(until, earlier.until),
-                                firstRegionDifference(earlier)),
+                                firstRegionDifference(earlier),
+                                drainTime),
                         Stream.concat(writeOffTimes, lossTimes).mapToLong(Long::longValue))
                 .min()
                 .orElseThrow();

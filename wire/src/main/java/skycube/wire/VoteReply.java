@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import skycube.wire.vote.FinalWindowClaims;
@@ -46,4 +47,7 @@ public sealed interface VoteReply {
      * @param found the marks at the wanted times. A time at which this history has no seal is left out.
      */
     record LogRead(long id, long knownFrom, SealDigestHistory found) implements VoteReply {}
+
+    /** @param bookedSlices the starts of the only slices in the request's span that will ever have records */
+    record Drained(long id, List<Long> bookedSlices) implements VoteReply {}
 }

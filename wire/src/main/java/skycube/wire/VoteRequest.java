@@ -2,6 +2,7 @@ package skycube.wire;
 
 import java.util.List;
 import java.util.SortedMap;
+import skycube.cube.Span;
 import skycube.wire.vote.FinalWindowClaims;
 import skycube.wire.vote.SealDigestHistory;
 
@@ -38,4 +39,7 @@ public sealed interface VoteRequest {
      * @param times ascending, and at most {@link SealDigestHistory#MAX_MARKS}
      */
     record ReadLog(long id, List<Long> times) implements VoteRequest {}
+
+    /** Asks a site to save no more batches until it has sealed that span, and to say where in it records are booked already. */
+    record Drain(long id, Span span) implements VoteRequest {}
 }

@@ -59,7 +59,8 @@ public final class VoterState {
             case VoteRequest.Fence(long id, FleetMotion motion) -> onFence(id, motion);
             case VoteRequest.Accept(long id, FleetMotion motion) -> onAccept(id, motion);
             case VoteRequest.Witness witness -> onWitness(witness);
-            case VoteRequest.ReadLog _ -> throw new IllegalArgumentException("only a site's log knows its marks");
+            case VoteRequest.ReadLog _, VoteRequest.Drain _ ->
+                throw new IllegalArgumentException("that request is for the site's log");
         };
     }
 

@@ -3,6 +3,7 @@ package skycube.wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,13 @@ public final class WitnessCommittees {
         byRegion = sorted.stream()
                 .collect(Collectors.groupingBy(
                         WitnessCommittees::regionOf, Collectors.mapping(FleetSite::name, Collectors.toList())));
+    }
+
+    public static WitnessCommittees in(Fleet fleet) {
+        Set<String> voting = Set.copyOf(fleet.voters());
+        return new WitnessCommittees(fleet.sites().stream()
+                .filter(site -> voting.contains(site.name()))
+                .toList());
     }
 
     /** It is empty if the fleet is too small for witnesses. The site need not be a voter any more. */

@@ -198,6 +198,9 @@ record AnswerHeading(@Nullable String query, Span window, List<String> columns, 
         if (!answer.writtenOff().isEmpty()) {
             writeNames("written_off", answer.writtenOff(), json);
         }
+        if (!answer.drained().isEmpty()) {
+            writeNames("drained", answer.drained(), json);
+        }
     }
 
     private static void writeUnlisted(Answer answer, JsonGenerator json) throws IOException {

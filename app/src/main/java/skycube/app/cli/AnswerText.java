@@ -68,6 +68,7 @@ final class AnswerText {
         JsonNode sites = answer.path("sites");
         String lacks = names("; MISSING: ", answer.path("missing"))
                 + names("; written off: ", answer.path("written_off"))
+                + names("; drained: ", answer.path("drained"))
                 + marks(answer);
         if (answer.path("revision").asText().equals(OuterSqlRunner.REVISION_WITHOUT_RECORDS)) {
             return (answer.get("final").asBoolean() ? "final" : "not final") + "; no site was asked" + lacks;

@@ -188,6 +188,9 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                     ? "not begun"
                     : site.hasNonNull("written_off_from") ? "written off" : "retired";
         }
+        if (site.path("drained_until").asLong() > now && !site.hasNonNull("refused")) {
+            return "drained";
+        }
         if (!site.get("reachable").asBoolean()) {
             return site.hasNonNull("refused") ? "REFUSED" : "MISSING";
         }

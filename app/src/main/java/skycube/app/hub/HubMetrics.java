@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import skycube.app.SystemClock;
 import java.util.Locale;
 import java.util.Optional;
 import skycube.app.http.Metrics;
@@ -48,7 +49,8 @@ final class HubMetrics {
                 status.unprovedCatalogs().size());
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
-        status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));
+        long time = SystemClock.now().wall();
+status.sites().stream().filter(site -> !site.isRetired() && !site.member().isDrainedAt(time)).forEach(site -> report(site, metrics));
         status.sites().forEach(site -> reportDoubt(site, metrics));
         statusCache.queries().forEach(query -> report(query, metrics));
     }

@@ -116,6 +116,7 @@ final class HubRoutes {
                 .add("PUT", "/v1/sites/{site}", ADMIN, sites::put)
                 .add("GET", "/v1/nodes", OPERATOR, nodes::list)
                 .add("POST", "/v1/confirm-release", ADMIN, nodes::confirmRelease)
+                .add("POST", "/v1/sites/{site}/drain", ADMIN, sites::drain)
                 .add("POST", "/v1/sites/{site}/write-off", ADMIN, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", ADMIN, sites::acceptLoss);
     }

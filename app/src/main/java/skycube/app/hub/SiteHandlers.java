@@ -23,8 +23,11 @@ import skycube.hub.model.HubStatus;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
 
-/** Serves a hub's status, and the requests that add or change a site, write one off, or accept its loss of data. */
+/** Serves a hub's status, and the requests that add or change a site, drain one, write one off, or accept its loss of data. */
 record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup node, AlertRenderer alerts) {
+    /** The hub ends a drain's steps within this time. */
+    private static final long DRAIN_MILLIS = 25_000;
+
     void status(HttpCall call) throws IOException {
         HubStatus status = statusCache.status();
         Schema schema = hubCaller.hub().schema();
@@ -96,6 +99,19 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup n
         FleetSite.WriteOff inForce =
                 hubCaller.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
         call.reply(200, Json.object().put("site", site).put("from", inForce.from()));
+    }
+
+    void drain(HttpCall call) throws IOException {
+        String site = siteToChange(call);
+        ConfigValueReader body = call.json("for");
+        long millis = Problem.ifInvalid(() -> body.get("for").as(Times::duration));
+        requireMade(hubCaller.await(DRAIN_MILLIS, (hub, now) -> hub.drain(site, millis, now)));
+        long until = hubCaller.hub().fleet().site(site).orElseThrow().drained().end();
+        call.reply(
+                200,
+                Json.object()
+                        .put("site", site)
+                        .put("until", Math.max(until, SystemClock.now().wall())));
     }
 
     void acceptLoss(HttpCall call) throws IOException {

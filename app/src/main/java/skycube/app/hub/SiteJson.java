@@ -3,6 +3,7 @@ package skycube.app.hub;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skycube.app.SystemClock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.Json;
 import skycube.cube.Now;
@@ -21,6 +22,11 @@ final class SiteJson {
                 .put("route", site.route().isEmpty() ? null : site.route())
                 .put("reachable", site.reachable())
                 .put("retired", site.isRetired())
+                .put(
+                        "drained_until",
+                        site.member().isDrainedAt(SystemClock.now().wall())
+                                ? site.member().drained().end()
+                                : null)
                 .put("refused", site.refusal().orElse(null));
         addLosses(site, json);
         addRetention(site, json);

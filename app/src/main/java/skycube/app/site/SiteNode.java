@@ -291,7 +291,7 @@ final class SiteNode {
     /** Operators replace the next disk once this succeeds, so it also waits for the roll-up. Saving records does not. */
     private String health() {
         String role = roleOf(log.health());
-        cube.rollUpObstacle().ifPresent(obstacle -> {
+        cube.rollUpObstacle().or(log::whyDrained).ifPresent(obstacle -> {
             throw new Problem(503, obstacle);
         });
         return role;

@@ -75,6 +75,7 @@ public enum SiteAlerts {
     /** A site that has left may still owe windows, unless it is written off. */
     private static boolean isExpected(SiteStatus site, long time) {
         return !site.isRetired()
+                && !site.member().isDrainedAt(time)
                 && site.member().writeOff().filter(off -> off.from() <= time).isEmpty();
     }
 

@@ -3,6 +3,7 @@ package skycube.hub.fleet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
@@ -29,6 +30,7 @@ public final class FleetManager {
     private final RemovalCheck removal;
     private final MissedChangeCheck check;
     private final FleetCommands commands;
+    private final SiteDrainer drainer;
     private TopologyFileEdits edits;
     private List<String> outdated = List.of();
     private boolean isHistoryNoted;
@@ -55,6 +57,7 @@ public final class FleetManager {
         check = voting.check();
         changes = voting.changes();
         commands = new FleetCommands(active, links, voting, this::isRemovalWaiting);
+        drainer = new SiteDrainer(active, links, answers, changes);
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         edits = new TopologyFileEdits(last.orElse(file), file);
@@ -66,6 +69,11 @@ public final class FleetManager {
 
     public FleetCommands commands() {
         return commands;
+    }
+
+    /** See {@link SiteDrainer#drain}. */
+    public CompletableFuture<ChangeOutcome> drain(String site, long millis, Now now) {
+        return drainer.drain(site, millis, now);
     }
 
     /** False while the hub has only its file to go by. */
@@ -162,6 +170,7 @@ public final class FleetManager {
             commands.poll(now);
         }
 
+        drainer.poll(now);
         if (refusal.isPresent() && !isRequestSettled) {
             if (!hasServed) {
                 throw new TopologyRefusedException(refusal.get());

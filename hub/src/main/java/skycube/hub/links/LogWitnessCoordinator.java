@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -126,10 +125,7 @@ public final class LogWitnessCoordinator {
 
     void onFleet(Fleet fleet) {
         fleetDigest = fleet.digest();
-        Set<String> voting = Set.copyOf(fleet.voters());
-        var committees = new WitnessCommittees(fleet.sites().stream()
-                .filter(member -> voting.contains(member.name()))
-                .toList());
+        var committees = WitnessCommittees.in(fleet);
         for (FleetSite member : fleet.sites()) {
             long lossEpoch = VoterState.lossEpochOf(member);
             Site site = sites.compute(

@@ -94,7 +94,8 @@ public final class Membership {
 
     Optional<SiteStanding.Dispute> disputeOf(String site) {
         OptionalLong heldAfter = finalsHeldAfter(site);
-        if (heldAfter.isEmpty()) {
+        boolean isLogRefused = sites.get(site).fork().isPresent();
+        if (heldAfter.isEmpty() && !isLogRefused) {
             return Optional.empty();
         }
         long restoredBy = sites.knownLog(site).history().epochs().stream()
@@ -102,7 +103,7 @@ public final class Membership {
                 .mapToLong(LogHistory.Epoch::startMillis)
                 .max()
                 .orElse(Long.MIN_VALUE);
-        return Optional.of(new SiteStanding.Dispute(heldAfter.getAsLong(), restoredBy));
+        return Optional.of(new SiteStanding.Dispute(heldAfter.orElse(Long.MAX_VALUE), restoredBy, isLogRefused));
     }
 
     /** Why the hub takes no frames of that site for now, if it takes none. */

@@ -63,8 +63,10 @@ public record SiteStanding(
     /**
      * @param finalsHeldAfter see {@link Membership#finalsHeldAfter}
      * @param restoredBy when the site last started on folders that may be old, or the least long
+     * @param isLogRefused whether the log has gone back, so that it may have forgotten a drain and booked records in it
      */
-    public record Dispute(long finalsHeldAfter, long restoredBy) {
+    public record Dispute(long finalsHeldAfter, long restoredBy, boolean isLogRefused) {
+
         public boolean holdsFinalOf(Span window) {
             return window.end() > finalsHeldAfter;
         }

@@ -34,6 +34,7 @@ public final class VoterLinks {
     private final SiteReceiverRegistry sites;
     private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
     private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
+    private final List<Received<VoteReply.Drained>> aboutDrains = new ArrayList<>();
     private final List<BiConsumer<String, VoteReply.Vote>> listeners = new ArrayList<>();
 
     /** By site, the id of the last fence or proposal that was sent to it. */
@@ -85,6 +86,11 @@ public final class VoterLinks {
         return drain(votes);
     }
 
+    /** The replies to drains since the last call. */
+    public List<Received<VoteReply.Drained>> takeRepliesAboutDrains() {
+        return drain(aboutDrains);
+    }
+
     /** The other replies since the last call. */
     List<Received<VoteReply>> takeRepliesAboutLogs() {
         return drain(aboutLogs);
@@ -97,7 +103,9 @@ public final class VoterLinks {
 
     /** @param catalog this hub's, as it is on disk */
     void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
-        if (!(reply instanceof VoteReply.Vote vote)) {
+        if (reply instanceof VoteReply.Drained drained) {
+            aboutDrains.add(new Received<>(site, drained));
+        } else if (!(reply instanceof VoteReply.Vote vote)) {
             aboutLogs.add(new Received<>(site, reply));
         } else if (vote.verdict() != VoteReply.Verdict.GRANTED || !Objects.equals(motions.get(site), vote.id())) {
             passOn(site, vote);

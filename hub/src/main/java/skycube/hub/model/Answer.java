@@ -17,6 +17,7 @@ import skycube.wire.AddedFieldStartTimes;
  * @param rollups rows of {@code rollupColumns}
  * @param missingBecause by site, in a hub's answer to a one-time question. It is empty in all others
  * @param sitesWithoutRecords covered sites that have had no record for it, so that it holds for their earlier positions too. It need not name all
+ * @param drained the sites that have no record for it because they were drained. They are neither covered nor missing
  */
 public record Answer(
         Span window,
@@ -32,7 +33,8 @@ public record Answer(
         List<String> rollupColumns,
         List<Row> rollups,
         Map<String, MissingReason> missingBecause,
-        List<String> sitesWithoutRecords) {
+        List<String> sitesWithoutRecords,
+        List<String> drained) {
 
     public Answer(
             Span window,
@@ -61,6 +63,7 @@ public record Answer(
                 rollupColumns,
                 rollups,
                 Map.of(),
+                List.of(),
                 List.of());
     }
 
@@ -69,6 +72,13 @@ public record Answer(
         return Stream.concat(sites.stream().map(Coverage::site), missing.stream())
                 .distinct()
                 .toList();
+    }
+
+    /** The sites of the window that it does without for good. */
+    public List<String> leftOut() {
+        return drained.isEmpty()
+                ? writtenOff
+                : Stream.concat(writtenOff.stream(), drained.stream()).toList();
     }
 
     public Answer withMissingBecause(Map<String, MissingReason> reasons) {
@@ -86,7 +96,8 @@ public record Answer(
                 rollupColumns,
                 rollups,
                 reasons,
-                sitesWithoutRecords);
+                sitesWithoutRecords,
+                drained);
     }
 
     public Answer withMissing(List<String> names) {
@@ -104,7 +115,8 @@ public record Answer(
                 rollupColumns,
                 rollups,
                 Map.of(),
-                sitesWithoutRecords);
+                sitesWithoutRecords,
+                drained);
     }
 
     public Answer notFinal() {
@@ -122,7 +134,8 @@ public record Answer(
                 rollupColumns,
                 rollups,
                 missingBecause,
-                sitesWithoutRecords);
+                sitesWithoutRecords,
+                drained);
     }
 
     /** For a question whose WHERE rules out the rest of that span. */
@@ -141,7 +154,8 @@ public record Answer(
                 rollupColumns,
                 rollups,
                 missingBecause,
-                sitesWithoutRecords);
+                sitesWithoutRecords,
+                drained);
     }
 
     public enum Degradation {

@@ -108,7 +108,8 @@ final class MadeUpAnswer {
                 List.of(),
                 List.of(),
                 Map.of(),
-                withoutRecords);
+                withoutRecords,
+                List.of());
     }
 
     static Row row(String domain, boolean maybe) {

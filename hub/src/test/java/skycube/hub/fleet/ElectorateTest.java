@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.hub.model.Refounding;
+import skycube.wire.DrainedTimes;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.SettingHistory;
@@ -115,7 +116,8 @@ class ElectorateTest {
                         Long.MIN_VALUE,
                         Long.MAX_VALUE,
                         Optional.empty(),
-                        List.of()))
+                        List.of(),
+                        DrainedTimes.NONE))
                 .toList();
         return new Fleet(1, 0, Schema.CDN, List.of(), sites, 0, SettingHistory.EMPTY);
     }

@@ -108,6 +108,7 @@ final class FleetActionRunner {
                 tools.alone(site, () -> tools.withHubsInPlace(done -> hubs.hideAndGiveUp(hub, site, writeOffs, done)));
             case RESTORE_SITE_UNNOTICED ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> restores.goBackUnnoticed(site, hub, done)));
+            case DRAIN_SITE -> () -> new SiteDrainProcedure(tools, site).drain(hub);
             case WRONG_CERTIFICATE -> () -> new WrongCertificateFault(tools).giveToLeaderOf(site);
             case REBUILD_ALL_SITES -> restores::rebuildAllSites;
         };

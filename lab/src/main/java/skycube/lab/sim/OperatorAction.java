@@ -58,7 +58,9 @@ public record OperatorAction(Kind kind, int site, int hub, long at) {
         /** A partition hides the hub and the site. While both run, the hub is removed and the site written off. */
         HIDE_HUB_AND_SITE,
         /** The site goes back to a copy that the hub has heard nothing beyond, and the other hub is then stopped. */
-        RESTORE_SITE_UNNOTICED
+        RESTORE_SITE_UNNOTICED,
+        /** The site is drained, perhaps twice, and mostly switched off. It is started again before or after the drain's end. */
+        DRAIN_SITE
     }
 
     @Override

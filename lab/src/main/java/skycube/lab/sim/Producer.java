@@ -130,7 +130,10 @@ final class Producer {
         Promise.RECORDS_COUNT_ONCE.require(
                 receipt.equals(unheard), "%s gave %s, then %s", place.site(), unheard, receipt);
         Promise.PUNCTUAL_RECORDS_ARE_NOT_LATE.require(
-                receipt.late() == 0 || isBehindNewLog, "%s gave %s", place.site(), receipt);
+                receipt.late() == 0 || isBehindNewLog || history.mayHaveSealedForDrain(receipt.sealedBefore()),
+                "%s gave %s",
+                place.site(),
+                receipt);
     }
 
     static Batch batch(List<LoggedRequest> hits) {

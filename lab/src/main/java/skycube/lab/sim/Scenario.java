@@ -32,6 +32,9 @@ public record Scenario(
     /** The operated seeds above this have one to seven sites, and lose their quorum. */
     static final long SEEDS_WITH_FEW_SITES = 200_000;
 
+    /** The operated seeds above this have three to seven sites, and drain some. */
+    static final long SEEDS_WITHOUT_DRAINS = 300_000;
+
     /** One in which no operator changes the fleet. */
     public Scenario(
             long seed,
@@ -54,6 +57,9 @@ public record Scenario(
 
     /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
     public static Scenario operated(long seed) {
+        if (seed > SEEDS_WITHOUT_DRAINS) {
+            return new ScenarioGenerator(seed, 3 + (int) (seed % 5)).drained();
+        }
         return seed > SEEDS_WITH_FEW_SITES
                 ? new QuorumScenarioGenerator(seed).scenario()
                 : new ScenarioGenerator(seed).operated();

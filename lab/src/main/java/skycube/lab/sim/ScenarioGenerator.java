@@ -61,6 +61,14 @@ final class ScenarioGenerator {
     private static final List<OperatorAction.Kind> FLEET_ACTIONS =
             List.copyOf(EnumSet.range(OperatorAction.Kind.ADD_SITE, OperatorAction.Kind.START_ON_WRONG_FOLDERS));
 
+    private static final List<OperatorAction.Kind> DURING_DRAINS = List.of(
+            OperatorAction.Kind.WRITE_OFF,
+            OperatorAction.Kind.RETIRE_SITE,
+            OperatorAction.Kind.RESTORE_SITE,
+            OperatorAction.Kind.RESTORE_SITE_AND_DECLARE,
+            OperatorAction.Kind.REBUILD_SITE,
+            OperatorAction.Kind.START_ON_WRONG_FOLDERS);
+
     private static final List<Kind> NODE_CUTS =
             List.copyOf(EnumSet.range(Kind.CUT_LEADER_FROM_HUBS, Kind.CUT_LEADER_FROM_ONE_HUB));
 
@@ -255,6 +263,32 @@ final class ScenarioGenerator {
                             200 + random.nextInt(random.one(3_000, 30_000))),
                     faults);
         }
+    }
+
+    /**
+     * The queries of {@link #operated} and some of its faults and actions, with drains. In half of the seeds a drained site is also
+     * restored or written off.
+     */
+    Scenario drained() {
+        Scenario base = operated();
+        List<Fault> faults =
+                base.faults().stream().filter(_ -> random.nextBoolean()).toList();
+        var actions = new ArrayList<>(base.actions());
+        actions.removeIf(_ -> random.nextInt(3) > 0);
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            actions.add(new OperatorAction(
+                    OperatorAction.Kind.DRAIN_SITE, siteThatMayLeave(), random.nextInt(2), faultGenerator.start()));
+        }
+        if (random.nextBoolean()) {
+            OperatorAction drain = actions.getLast();
+            actions.add(new OperatorAction(
+                    random.one(DURING_DRAINS),
+                    drain.site(),
+                    random.nextInt(2),
+                    drain.at() + random.nextInt(-10_000, 30_000)));
+        }
+        return new Scenario(
+                seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), faults, actions);
     }
 
     /** The queries and faults of {@link #operated}, with one slip in the place of its actions. */

@@ -144,7 +144,8 @@ final class AlertingHub {
                 answer.rollupColumns(),
                 answer.rollups(),
                 answer.missingBecause(),
-                answer.sitesWithoutRecords());
+                answer.sitesWithoutRecords(),
+                List.of());
     }
 
     private record WitnessedRows(Rows real, Runnable onRead) implements Rows {

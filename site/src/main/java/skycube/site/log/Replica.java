@@ -52,6 +52,10 @@ final class Replica {
         AppliedLogEnd logEnd() {
             return AppliedLogEnd.of(history, position);
         }
+
+        Optional<String> drain() {
+            return hubCheckResults.drainAt(sealedBefore);
+        }
     }
 
     record Capture(EntryId entry, CheckpointFile.Draft draft) {}

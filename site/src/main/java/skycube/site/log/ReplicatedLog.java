@@ -196,6 +196,11 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().hubCheckResults();
     }
 
+    /** Says why the site saves no batch, while it is drained. */
+    public Optional<String> whyDrained() {
+        return parts.replica.summary().drain();
+    }
+
     /** As of what this node has applied. */
     public PossibleLosses possibleLosses() {
         Replica.Summary applied = parts.replica.summary();

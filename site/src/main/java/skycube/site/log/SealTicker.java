@@ -3,6 +3,7 @@ package skycube.site.log;
 import java.time.Duration;
 import java.util.OptionalLong;
 import skycube.cube.Now;
+import skycube.site.SiteTime;
 import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.RollUpProgress;
@@ -35,7 +36,8 @@ final class SealTicker {
             sealer.onNodeRefusing(now);
         }
         // The doubt is read after the time, so a time that has just leapt never comes with the doubt from before.
-        sealer.onClock(parts.clock.time(parts.environment.now()).mayBeFarBehind(), now);
+        SiteTime time = parts.clock.time(parts.environment.now());
+        sealer.onClock(time.mayBeFarBehind(), now);
         sealer.onApplied(own.applied().index(), progress.committed(), now);
         sealer.poll(
                 term,
@@ -44,6 +46,7 @@ final class SealTicker {
                 holdings(),
                 savingPeers(isStuck),
                 unsettledMillis,
+                own.hubCheckResults().sealOfDrainAt(time.earliestMillis()),
                 now);
         if (term.isPresent()
                 && diskHealth.fullDisks().refusal().isPresent()
@@ -90,6 +93,7 @@ final class SealTicker {
     private int savingPeers(boolean areCommitsStuck) {
         return areCommitsStuck
                         || parts.replica.isPuttingOffRecords()
+                        || parts.replica.summary().drain().isPresent()
                         || parts.restoreGuard.isPuttingOffRecords()
                         || (parts.replica.summary().sealedBefore() > 0 && parts.isRefusingBatches.getAsBoolean())
                         || diskHealth.fullDisks().refusal().isPresent()

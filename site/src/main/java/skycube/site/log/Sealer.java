@@ -9,6 +9,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.SealPolicy;
@@ -42,6 +43,8 @@ final class Sealer {
 
     /**
      * One thread calls it, several times a second. A new log takes its first leader's settings before its first seal.
+     *
+     * @param sealOfDrain see {@link HubCheckResults#sealOfDrainAt}
      */
     void poll(
             OptionalLong leadingTerm,
@@ -50,8 +53,11 @@ final class Sealer {
             RollUpProgress held,
             int reachable,
             long unsettledMillis,
+            long sealOfDrain,
             Now now) {
-        long before = Math.min(due(leadingTerm, state, reachable, unsettledMillis, now), leases.sealLimit());
+        long before = Math.max(
+                Math.min(due(leadingTerm, state, reachable, unsettledMillis, now), leases.sealLimit()),
+                leadingTerm.isPresent() ? sealOfDrain : 0);
         if (before > state.sealedBefore() && pending.isDone()) {
             long neededFrom = Math.max(0, config.neededFrom().getAsLong());
             pending = state.sealedBefore() == 0 && !state.settings().equals(config.settings())

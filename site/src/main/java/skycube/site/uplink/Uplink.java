@@ -320,7 +320,14 @@ public final class Uplink implements Endpoint {
         sealedBefore = sealedTime;
         // This is read first, so that a hub's refusal is never stored later than the news that a hub was heard.
         var heard = new HubCheckResults(regionsKnownThrough, schemaConflict, 0, RestoredLogVerdict.NONE);
-        return restoredLog.findings(stored).with(heard);
+        // A log on old disks may have forgotten a drain that the fleet still has.
+        long drainedUntil = parts.catalog()
+                .catalog()
+                .fleet()
+                .flatMap(fleet -> fleet.site(parts.site().name()))
+                .map(site -> site.drained().end())
+                .orElse(0L);
+        return restoredLog.findings(stored).with(heard).withDrainUntil(drainedUntil);
     }
 
     /** The id of the newest start on disks that may be old since which a hub has shared its catalog and followed the log, or 0. Any thread may ask. */

@@ -26,12 +26,19 @@ import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
+import skycube.wire.DrainedTimes;
 import skycube.wire.FleetSite;
 
 class ServicePeriodCheckTest {
     private final LogState log = new LogState(new MemoryRecords());
-    private FleetSite site =
-            new FleetSite(new SiteLocation("fra", "europe"), List.of(), 0, Long.MAX_VALUE, Optional.empty(), List.of());
+    private FleetSite site = new FleetSite(
+            new SiteLocation("fra", "europe"),
+            List.of(),
+            0,
+            Long.MAX_VALUE,
+            Optional.empty(),
+            List.of(),
+            DrainedTimes.NONE);
     private final ServicePeriodCheck check = new ServicePeriodCheck(
             Schema.CDN,
             () -> site,

@@ -31,6 +31,7 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.OutcomeCodec;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
+import skycube.wire.DrainedTimes;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.SignedEntry;
@@ -39,8 +40,14 @@ import skycube.wire.SignedEntry;
 class OutdatedBatchGuardTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final Column.Field COST = new Column.Field("cost", Column.Type.INTEGER, 5, true);
-    private static final FleetSite SITE =
-            new FleetSite(new SiteLocation("fra", "europe"), List.of(), 0, NOW + 5_000, Optional.empty(), List.of());
+    private static final FleetSite SITE = new FleetSite(
+            new SiteLocation("fra", "europe"),
+            List.of(),
+            0,
+            NOW + 5_000,
+            Optional.empty(),
+            List.of(),
+            DrainedTimes.NONE);
 
     private final List<Submission> proposed = new ArrayList<>();
     private final OutdatedBatchGuard leader = new OutdatedBatchGuard(this::propose, () -> Catalog.EMPTY, () -> NOW);

@@ -179,7 +179,8 @@ public final class Evaluation {
                 rolledUp.outputs(),
                 rollupRows,
                 Map.of(),
-                isFinal ? List.of() : windowSites.withoutRecords());
+                isFinal ? List.of() : windowSites.withoutRecords(),
+                windowSites.drained());
 
         DecidingGroups deciding =
                 isFinal || isBundled ? DecidingGroups.NONE : DecidingGroups.of(plan, evidence.groups(), result, totals);

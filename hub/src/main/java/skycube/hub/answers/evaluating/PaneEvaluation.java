@@ -68,7 +68,8 @@ final class PaneEvaluation {
                 List.of(),
                 List.of(),
                 Map.of(),
-                windowSites.withoutRecords());
+                windowSites.withoutRecords(),
+                windowSites.drained());
         boolean isLast = mayBeFinal && result.exact();
         boolean isEncoded =
                 isLast && result.listing().orElseThrow().listedKeyBytes() <= Evaluation.MAX_KEY_BYTES_AT_ONCE;

@@ -114,8 +114,8 @@ public final class WindowSitesFinder {
             if (!site.existsIn(window) || inDoubt.contains(site.name())) {
                 continue;
             }
-            if (site.isWrittenOffIn(window)) {
-                windowSites.writtenOff().add(site.name());
+            if (!site.countsIn(window)) {
+                (site.isDrainedIn(window) ? windowSites.drained() : windowSites.writtenOff()).add(site.name());
                 continue;
             }
             Optional<SiteContribution> part = partOf.apply(site);

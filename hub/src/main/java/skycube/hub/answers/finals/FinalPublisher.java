@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import skycube.hub.answers.finals.FinalsAwaitingClaims.Need;
 import skycube.hub.answers.finals.FinalsAwaitingClaims.Offer;
 import skycube.hub.answers.policy.Hold;
@@ -114,12 +115,17 @@ public final class FinalPublisher {
     /** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */
     private boolean isClaimed(Need need) {
         boolean isWitnessed = links.witnesses().cover(need.sites(), need.windowEnd());
-        return claims.claim(need.sites(), need.windowEnd()) && isWitnessed;
+        // A drained site's log is in no final, but an accepted loss there would give the window another.
+        List<String> claimed = need.drained().isEmpty()
+                ? need.sites()
+                : Stream.concat(need.sites().stream(), need.drained().stream()).toList();
+        return claims.claim(claimed, need.windowEnd()) && isWitnessed;
     }
 
     private static Need needOf(WindowSites windowSites, PendingAnswer pending) {
         return new Need(
                 windowSites.contributions().stream().map(SiteContribution::site).toList(),
+                windowSites.drained(),
                 pending.window().end());
     }
 }

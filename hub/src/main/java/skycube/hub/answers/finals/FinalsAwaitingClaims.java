@@ -22,7 +22,7 @@ final class FinalsAwaitingClaims {
     private static final long OVERDUE_MILLIS = 1_700;
 
     /** @param sites those that count in the window */
-    record Need(List<String> sites, long windowEnd) {}
+    record Need(List<String> sites, List<String> drained, long windowEnd) {}
 
     /** @param encoded empty if the answer is not kept, and has to be made again */
     record Offer(PendingAnswer pending, List<Store.Change> encoded) {

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.policy.WindowSites;
+import skycube.hub.answers.stored.DrainedSiteEntries;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.FinalStorageFormat;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -63,9 +64,11 @@ final class LargeFinalJob {
         this.finals = finals;
         this.tails = tails;
         fleetVersion = windowSites.fleetVersion();
-        sites = windowSites.contributions().stream()
-                .map(site -> coverageOf(site, windowSites))
-                .toList();
+        sites = DrainedSiteEntries.addTo(
+                windowSites.contributions().stream()
+                        .map(site -> coverageOf(site, windowSites))
+                        .toList(),
+                windowSites.drained());
         writer = new FinalStorageFormat.Writer(pending.sharedPlan().plan(), pending.window());
         slots.add(new Slot(firstPass));
     }

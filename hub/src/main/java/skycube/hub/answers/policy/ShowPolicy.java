@@ -42,7 +42,7 @@ public final class ShowPolicy {
         if (!hub.changes().isFree(window)) {
             return hold(Reason.EARLIER_FINAL_POSSIBLE);
         }
-        return hasDisputedSite(window, SiteStanding.Dispute::holdsFinalOf, hub)
+        return hasDisputedSite(window, SiteStanding.Dispute::holdsFinalOf, hub) || mayHaveBookedInDrain(window, hub)
                 ? hold(Reason.HISTORY_DISPUTED)
                 : Optional.empty();
     }
@@ -122,6 +122,15 @@ public final class ShowPolicy {
 
     private static boolean hasSurelyEnded(WindowFacts window, HubKnowledge hub) {
         return window.window().end() <= hub.times().endedBy();
+    }
+
+    /** The accepted loss will end that drain, and the window will then count what the site has. */
+    private static boolean mayHaveBookedInDrain(WindowFacts window, HubKnowledge hub) {
+        return hub.sites().disputed().stream()
+                .filter(site -> site.dispute().orElseThrow().isLogRefused())
+                .map(SiteStanding::site)
+                .anyMatch(site ->
+                        site.isDrainedIn(window.window()) && window.sites().contains(site));
     }
 
     private static boolean hasDisputedSite(

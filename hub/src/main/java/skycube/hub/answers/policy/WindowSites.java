@@ -23,6 +23,7 @@ public record WindowSites(
         List<String> unheard,
         Set<String> unreachable,
         List<String> writtenOff,
+        List<String> drained,
         IncompleteSites open,
         Map<String, AddedFieldStartTimes> keptFrom) {
     /** More sites can be added to it, if they can to that list. */
@@ -32,6 +33,7 @@ public record WindowSites(
                 contributions,
                 new ArrayList<>(),
                 new HashSet<>(),
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new IncompleteSites(),
                 new HashMap<>());

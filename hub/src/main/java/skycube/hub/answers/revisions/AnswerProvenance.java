@@ -134,10 +134,10 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
         return in.remaining() > 0 ? in.fixed() : 0;
     }
 
-    /** That revision without what no longer counts: the sites that are written off, and logs that have been replaced. */
-    AnswerProvenance owedOf(AnswerProvenance other, List<String> writtenOff) {
+    /** That revision without what no longer counts: the sites that are left out, and logs that have been replaced. */
+    AnswerProvenance owedOf(AnswerProvenance other, List<String> leftOut) {
         var owed = new TreeMap<>(other.sites);
-        writtenOff.forEach(owed::remove);
+        leftOut.forEach(owed::remove);
         sites.forEach((site, mine) ->
                 owed.computeIfPresent(site, (_, theirs) -> theirs.lossAt < mine.lossAt ? null : theirs));
         return new AnswerProvenance(other.start, other.isFinal, owed).inBundle(other.bundle);

@@ -58,7 +58,7 @@ public record AnswerVersion(
     }
 
     public AnswerProvenance owedOf(AnswerProvenance after) {
-        return revision.owedOf(after, answer.writtenOff());
+        return revision.owedOf(after, answer.leftOut());
     }
 
     public boolean follows(@Nullable AnswerProvenance after) {
@@ -82,6 +82,6 @@ public record AnswerVersion(
         return after.sites().entrySet().stream()
                 .allMatch(seen -> sites.get(seen.getKey()) instanceof Answer.Coverage site
                         ? site.dataLoss() || site.through() >= seen.getValue().through()
-                        : answer.writtenOff().contains(seen.getKey()));
+                        : answer.leftOut().contains(seen.getKey()));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -186,7 +187,7 @@ public final class FinalAnswerStore {
         var writer = new FinalStorageFormat.Writer(plan, answer.window());
         var changes = new ArrayList<Store.Change>();
         cutter.finish().forEach(part -> changes.add(writer.next(part)));
-        changes.add(writer.heading(fleetVersion, answer.sites()));
+        changes.add(writer.heading(fleetVersion, DrainedSiteEntries.addTo(answer.sites(), answer.drained())));
         return changes;
     }
 
@@ -224,14 +225,17 @@ public final class FinalAnswerStore {
                 AnswerProvenance.ofFinal(window).text(),
                 true,
                 true,
-                heading.sites(),
+                DrainedSiteEntries.coveredIn(heading.sites()),
                 List.of(),
                 leftOut,
                 plan.outputs(),
                 new StoredRows(plan, window, heading),
                 null,
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of(),
+                List.of(),
+                DrainedSiteEntries.drainedIn(heading.sites()));
     }
 
     /** No stored answer has a window that ends at that time or later, and before the time returned. */

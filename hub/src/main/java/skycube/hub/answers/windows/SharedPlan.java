@@ -259,7 +259,7 @@ public final class SharedPlan {
     public boolean mayBeFinalWith(List<String> covered, Span window) {
         var unexplained = new HashSet<>(covered);
         for (FleetSite site : sitesIn(window)) {
-            if (site.countsIn(window) && !unexplained.remove(site.name())) {
+            if ((site.countsIn(window) || site.isDrainedIn(window)) && !unexplained.remove(site.name())) {
                 return false;
             }
             if (site.existsIn(window) && site.wasChangedAfter(window)) {

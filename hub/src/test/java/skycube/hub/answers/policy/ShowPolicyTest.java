@@ -98,10 +98,10 @@ final class ShowPolicyTest {
 
     @Test
     void aDisputedLogHoldsOnlyTheLaterFinalsThatRestOnIt() {
-        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.end(), Long.MIN_VALUE));
+        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.end(), Long.MIN_VALUE, false));
         assertThat(holdOnFinal(sealedBy("fra", "gru"))).isEmpty();
 
-        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.start(), Long.MIN_VALUE));
+        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.start(), Long.MIN_VALUE, false));
         assertThat(holdOnFinal(sealedBy("fra", "gru"))).contains(new Hold(Reason.HISTORY_DISPUTED));
         assertThat(holdOnOpenAnswer()).isEmpty();
 
@@ -112,7 +112,7 @@ final class ShowPolicyTest {
     @Test
     void aWindowFromBeforeASiteWasRestoredIsHeldUntilTheOtherHubDeniesHavingAFinal() {
         hub.otherHub = OtherHub.DOWN;
-        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.start(), WINDOW.end()));
+        hub.disputes.put("gru", new SiteStanding.Dispute(WINDOW.start(), WINDOW.end(), false));
         assertThat(holdOnOpenAnswer()).contains(new Hold(Reason.FINAL_OF_LOST_RECORDS_POSSIBLE));
 
         window.wasDenied = true;

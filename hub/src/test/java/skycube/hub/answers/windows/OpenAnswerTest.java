@@ -76,6 +76,7 @@ final class OpenAnswerTest {
                 List.of(),
                 List.of(),
                 Map.of(),
+                List.of(),
                 List.of());
         var provenance = new AnswerProvenance(WINDOW.start(), false, new TreeMap<>());
         var version = new AnswerVersion(made, provenance, false, millis, AnswerFreshnessCheck.UNLIMITED);

@@ -2,6 +2,7 @@ package skycube.lab.sim.judge;
 
 import static java.util.Objects.requireNonNull;
 import static skycube.lab.sim.judge.Promise.CHANGES_LAST;
+import static skycube.lab.sim.judge.Promise.DRAINS_HIDE_NOTHING;
 import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 import static skycube.lab.sim.judge.Promise.FINALS_HAVE_THE_FLEETS_SITES;
 import static skycube.lab.sim.judge.Promise.NO_FINAL_IS_EARLY;
@@ -85,6 +86,12 @@ public final class FleetJudge {
         world.timeline().every(LOOK_MILLIS, () -> {
             look();
             Optional.ofNullable(newest).ifPresent(this::lookForQuorum);
+            if (newest != null
+                    && newest.sites().stream().anyMatch(site -> site.drained().end() > 0)) {
+                finals.values()
+                        .forEach(known ->
+                                requireDrainsHideNothing(known.revision().answer()));
+            }
         });
     }
 
@@ -131,7 +138,9 @@ public final class FleetJudge {
         look();
         return versionsSince(world.timeline().now(), world.hubs().get(hub))
                 .allMatch(fleet -> fleet.site(site.name())
-                        .filter(member -> isBetweenTimes(member, window) && !isWrittenOff(member, window))
+                        .filter(member -> isBetweenTimes(member, window)
+                                && !isWrittenOff(member, window)
+                                && !isDrained(member, window))
                         .filter(_ -> question.where()
                                 .covers()
                                 .test(WindowRegions.of(fleet, window, question).place(site.place())))
@@ -203,6 +212,9 @@ public final class FleetJudge {
         if (later.answer().writtenOff().contains(site)) {
             return versions.stream().anyMatch(member -> isWrittenOff(member, window));
         }
+        if (later.answer().drained().contains(site)) {
+            return true; // It has no records there.
+        }
         boolean isCovered = later.through(site) >= 0;
         if (!isCovered && !later.answer().missing().contains(site)) {
             return versions.stream().anyMatch(member -> !isBetweenTimes(member, window));
@@ -231,6 +243,31 @@ public final class FleetJudge {
 
     private static boolean isWrittenOff(FleetSite site, Span window) {
         return site.writeOff().filter(off -> window.end() > off.from()).isPresent();
+    }
+
+    private static boolean isDrained(FleetSite site, Span window) {
+        return site.drained().spans().stream()
+                .anyMatch(span -> span.start() <= window.start() && window.end() <= span.end());
+    }
+
+    /** It must still hold whenever a site has saved more. */
+    void requireDrainsHideNothing(Answer answer) {
+        Span window = answer.window();
+        for (String name : answer.drained()) {
+            SiteReceiptHistory site = histories.stream()
+                    .filter(history -> history.name().equals(name))
+                    .findAny()
+                    .orElseThrow();
+            REFUSALS_CHANGE_NOTHING.require(site.wasDrainAskedFor(window), "nobody has drained %s in %s", name, window);
+            DRAINS_HIDE_NOTHING.require(!site.hasEachLogBookedIn(window), "%s has records in %s", name, window);
+            DRAINS_HIDE_NOTHING.require(
+                    !answer.missing().contains(name)
+                            && answer.sites().stream()
+                                    .noneMatch(entry -> entry.site().equals(name)),
+                    "%s is drained in %s, and also covered or missing",
+                    name,
+                    window);
+        }
     }
 
     public void onFinal(long query, QueryModel question, FullyReadAnswer revision, int hub) {
@@ -376,6 +413,7 @@ public final class FleetJudge {
             }
         }
         var named = new TreeSet<>(answer.writtenOff());
+        named.addAll(answer.drained());
         answer.sites().forEach(site -> named.add(site.site()));
         FINALS_HAVE_THE_FLEETS_SITES.require(
                 named.equals(expected)
@@ -400,10 +438,11 @@ public final class FleetJudge {
                 .map(site -> site.site() + ":" + site.through() + (site.late() > 0 ? ", " + site.late() + " late" : "")
                         + (site.dataLoss() ? " with loss" : ""))
                 .toList();
-        return "%s without %s, with rows of hash %08x"
+        return "%s without %s, drained %s, with rows of hash %08x"
                 .formatted(
                         sites,
                         answer.writtenOff(),
+                        answer.drained(),
                         known.revision().lines().toString().hashCode());
     }
 }

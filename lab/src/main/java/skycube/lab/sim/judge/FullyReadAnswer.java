@@ -98,7 +98,9 @@ public final class FullyReadAnswer {
 
     public void requireNamed(String site) {
         Promise.COVERAGE_IS_HONEST.require(
-                through.containsKey(site) || answer.missing().contains(site),
+                through.containsKey(site)
+                        || answer.missing().contains(site)
+                        || answer.drained().contains(site),
                 "%s is neither covered nor missing",
                 site);
     }

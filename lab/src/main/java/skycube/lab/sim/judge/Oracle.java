@@ -55,6 +55,7 @@ public final class Oracle {
                 .filter(site ->
                         !site.mayBeLeftOut() && question.where().covers().test(regions.place(site.place())))
                 .forEach(site -> revision.requireNamed(site.name()));
+        judge.requireDrainsHideNothing(answer);
         var failures = new ArrayList<Violation>();
         for (List<AcknowledgedRecords> logs : combinations(sites)) {
             try {

@@ -52,6 +52,8 @@ public enum Promise {
     RETIRED_SITES_ARE_NOT_NEEDED,
     /** The fleet has only what was asked for and not refused. */
     REFUSALS_CHANGE_NOTHING,
+    /** A site has no record in a window that names it as drained. */
+    DRAINS_HIDE_NOTHING,
     /** No later version of the fleet drops a site, a retirement, a write-off or a loss. */
     CHANGES_LAST,
     /** After any faults, an operator who follows the documents gets to the end of each procedure. */

@@ -3,6 +3,7 @@ package skycube.lab.sim.judge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.lab.sim.world.SimulatedLog;
@@ -11,6 +12,9 @@ import skycube.site.SiteLog;
 
 /** What one site has given receipts for, in each log that it has had, and what an operator has done to it. */
 public final class SiteReceiptHistory {
+    /** A hub rounds a drain up to whole slices, by a clock that may be a little off. */
+    private static final long DRAIN_SLACK_MILLIS = 10_000;
+
     /** A batch, and when it was saved. */
     public record Saved(long position, long at) {}
 
@@ -22,6 +26,7 @@ public final class SiteReceiptHistory {
     /** The oldest first. */
     private final List<AcknowledgedRecords> logs = new ArrayList<>();
 
+    private final List<Span> drainsAsked = new ArrayList<>();
     private boolean mayBeLeftOut;
     private boolean hadOtherRules;
 
@@ -99,6 +104,26 @@ public final class SiteReceiptHistory {
     /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
     public void onMembershipChange() {
         mayBeLeftOut = true;
+    }
+
+    public void onDrainAsked(long from, long to) {
+        drainsAsked.add(new Span(Span.sliceOf(from - DRAIN_SLACK_MILLIS), Span.sliceOf(to + DRAIN_SLACK_MILLIS)));
+    }
+
+    /** Whether a drain may end at that time. What producers have kept until then is late. */
+    public boolean mayHaveSealedForDrain(long sealedBefore) {
+        return drainsAsked.stream().anyMatch(drain -> drain.contains(sealedBefore - 1));
+    }
+
+    /** Whether an operator has asked for a drain of each slice of that window. */
+    boolean wasDrainAskedFor(Span window) {
+        return LongStream.iterate(window.start(), slice -> slice < window.end(), slice -> slice + Span.SLICE_MILLIS)
+                .allMatch(slice -> drainsAsked.stream().anyMatch(drain -> drain.contains(slice)));
+    }
+
+    /** Whether each of its logs has booked records in that window. A restored one alone may have, since it can forget a drain. */
+    boolean hasEachLogBookedIn(Span window) {
+        return hitsOfEachLog(window, Long.MAX_VALUE).stream().noneMatch(List::isEmpty);
     }
 
     /** Some node was given another region for it, or another rule for a level. */

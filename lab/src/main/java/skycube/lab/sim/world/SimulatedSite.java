@@ -13,6 +13,7 @@ import skycube.site.RollUpCopySource;
 import skycube.site.SiteLog;
 import skycube.site.ingest.FleetStandingCheck;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
@@ -181,15 +182,22 @@ public final class SimulatedSite {
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
-        boolean isRefusing = log.state().isPuttingOffRecords() || (log.state().sealedBefore() > 0 && mayBePostponed());
+        HubCheckResults checks = log.state().hubCheckResults();
+        boolean isRefusing = checks.drainAt(log.state().sealedBefore()).isPresent()
+                || log.state().isPuttingOffRecords()
+                || (log.state().sealedBefore() > 0 && mayBePostponed());
         int savingPeers = isRefusing ? 0 : inTouch.size() - 1;
-        long before = reign.policy().poll(log.state().sealedBefore(), savingPeers, leader.siteTime());
+        long due = reign.policy().poll(log.state().sealedBefore(), savingPeers, leader.siteTime());
         LeaseSummary leases = log.state().leaseSummary();
         if (savingPeers > 0 && leases.needsNote(world.timeline().now() - notedAt)) {
             notedAt = world.timeline().now();
             commit(new Command.NoteServing(leader.siteTime().wall()));
         }
-        if (Math.min(before, leases.sealLimit()) > log.state().sealedBefore()) {
+        long sealOfDrain =
+                inTouch.size() > 1 ? checks.sealOfDrainAt(leader.siteTime().wall()) : 0;
+        long before = Math.max(due, sealOfDrain);
+        if (Math.max(Math.min(due, leases.sealLimit()), sealOfDrain)
+                > log.state().sealedBefore()) {
             long neededFrom = expires ? Math.min(leader.neededFrom(), before) : 0;
             var held = new RollUpProgress(
                     heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));

@@ -1,11 +1,13 @@
 package skycube.site.log.state;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
 import skycube.wire.Feature;
@@ -19,14 +21,15 @@ import skycube.wire.LogHistory.Epoch;
  *
  * <pre>
  * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom] [epoch:8 finalsEndBy sealedBefore]
- *     [refusedFrom refusedTo]
- * flags: 1, 2, 4, 8, 16 and 32 say which follow
+ *     [refusedFrom refusedTo] [drainedUntil]
+ * flags: 1, 2, 4, 8, 16, 32 and 64 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
  * @param refused the newest loss for which a hub has refused the log.
+ * @param drainedUntil the log saves no batch until it has sealed this time, or 0
  */
 public record HubCheckResults(
         long regionsKnownThrough,
@@ -34,7 +37,8 @@ public record HubCheckResults(
         long checkedEpoch,
         RestoredLogVerdict copyCheck,
         AddedFieldStartTimes keptFrom,
-        Optional<RefusedSpan> refused) {
+        Optional<RefusedSpan> refused,
+        long drainedUntil) {
     public static final HubCheckResults NONE = new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
 
     /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
@@ -43,7 +47,14 @@ public record HubCheckResults(
             Optional<String> schemaConflict,
             long checkedEpoch,
             RestoredLogVerdict copyCheck) {
-        this(regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, AddedFieldStartTimes.NONE, Optional.empty());
+        this(
+                regionsKnownThrough,
+                schemaConflict,
+                checkedEpoch,
+                copyCheck,
+                AddedFieldStartTimes.NONE,
+                Optional.empty(),
+                0);
     }
 
     /** Whether a hub has ever followed or refused this log. The uplink confirms no region before that. */
@@ -103,7 +114,8 @@ public record HubCheckResults(
                 checkedEpoch,
                 copyCheck,
                 keptFrom.withFieldsOf(schema, fromMillis),
-                refused);
+                refused,
+                drainedUntil);
     }
 
     /** All that either of the two says. */
@@ -114,12 +126,44 @@ public record HubCheckResults(
                 later.checkedEpoch == 0 ? checkedEpoch : later.checkedEpoch,
                 copyCheck.with(later.copyCheck),
                 keptFrom.with(later.keptFrom),
-                later.refused.or(() -> refused));
+                later.refused.or(() -> refused),
+                Math.max(drainedUntil, later.drainedUntil));
     }
 
     public HubCheckResults with(RefusedSpan later) {
         return new HubCheckResults(
-                regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, keptFrom, Optional.of(later));
+                regionsKnownThrough,
+                schemaConflict,
+                checkedEpoch,
+                copyCheck,
+                keptFrom,
+                Optional.of(later),
+                drainedUntil);
+    }
+
+    /** Nothing ends a drain early. */
+    public HubCheckResults withDrainUntil(long time) {
+        return new HubCheckResults(
+                regionsKnownThrough,
+                schemaConflict,
+                checkedEpoch,
+                copyCheck,
+                keptFrom,
+                refused,
+                Math.max(drainedUntil, time));
+    }
+
+    /** How far a drain lets the log be sealed at that time. No record can come, so neither the lateness nor any hold applies. */
+    public long sealOfDrainAt(long clockMillis) {
+        return Span.sliceOf(Math.clamp(clockMillis, 0, drainedUntil));
+    }
+
+    /** Says why a log with that seal saves no batch, if it is drained. */
+    public Optional<String> drainAt(long sealedBefore) {
+        return sealedBefore >= drainedUntil
+                ? Optional.empty()
+                : Optional.of("this site is drained until %s. Keep its records until then, or send them to another site"
+                        .formatted(Instant.ofEpochMilli(drainedUntil)));
     }
 
     public HubCheckResults with(RestoredLogVerdict later) {
@@ -136,7 +180,8 @@ public record HubCheckResults(
                         | (hasCopyCheck ? 4 : 0)
                         | (keptFrom.isEmpty() ? 0 : 8)
                         | (isWitnessed ? 16 : 0)
-                        | (refused.isPresent() ? 32 : 0));
+                        | (refused.isPresent() ? 32 : 0)
+                        | (drainedUntil == 0 ? 0 : 64));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
@@ -151,21 +196,26 @@ public record HubCheckResults(
             witnessed.write(out);
         }
         refused.ifPresent(span -> span.write(out));
+        if (drainedUntil != 0) {
+            out.varint(drainedUntil);
+        }
     }
 
     static HubCheckResults read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(64);
+        int flags = in.below(128);
         var read = new HubCheckResults(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
                 (flags & 2) == 0 ? 0 : in.fixed(),
                 (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
                 (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in),
-                Optional.empty());
+                Optional.empty(),
+                0);
         if ((flags & 16) != 0) {
             read = read.with(new RestoredLogVerdict(0, 0, StartWitnessed.read(in)));
         }
-        return (flags & 32) == 0 ? read : read.with(RefusedSpan.read(in));
+        read = (flags & 32) == 0 ? read : read.with(RefusedSpan.read(in));
+        return (flags & 64) == 0 ? read : read.withDrainUntil(in.varint());
     }
 }

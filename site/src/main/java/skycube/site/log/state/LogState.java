@@ -1,5 +1,6 @@
 package skycube.site.log.state;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,9 +118,15 @@ public final class LogState {
 
     /** Applies a {@link Command.Vote}. */
     public VoteReply vote(VoteRequest request) {
-        return request instanceof VoteRequest.ReadLog read
-                ? digests.answer(read)
-                : votes.apply(request, catalog.fleet());
+        return switch (request) {
+            case VoteRequest.ReadLog read -> digests.answer(read);
+            case VoteRequest.Drain(long id, Span span) -> {
+                hubCheckResults = hubCheckResults.withDrainUntil(span.end());
+                yield new VoteReply.Drained(
+                        id, Arrays.stream(recordWriter.slices(span)).boxed().toList());
+            }
+            default -> votes.apply(request, catalog.fleet());
+        };
     }
 
     /** See {@link VoterState#retirementsProposedAfter}. */
@@ -301,12 +308,21 @@ public final class LogState {
     private Outcome saveAndRenew(Submission submission, byte[] encoded) {
         Outcome outcome = refusalOf(submission.renewal())
                 .or(() -> recall(submission))
+                .or(() -> refusalWhileDrained(submission.batch()))
                 .or(() -> refusalOfOldRecords(submission.batch()))
                 .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
         if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
             leases.apply(renewal, sealedBefore + settings.latenessMillis());
         }
         return outcome;
+    }
+
+    /** A batch without records only asks a question, or renews a lease. */
+    private Optional<Refusal> refusalWhileDrained(Batch batch) {
+        return hubCheckResults
+                .drainAt(sealedBefore)
+                .filter(_ -> batch.size() > 0)
+                .map(why -> new Refusal(Trouble.UNAVAILABLE, why));
     }
 
     private Optional<Refusal> refusalOfOldRecords(Batch batch) {
@@ -402,9 +418,10 @@ public final class LogState {
         }
     }
 
-    /** The leader may not have known of a lease when it proposed the seal, so the limit is applied here. */
+    /** The leader may not have known of a lease when it proposed the seal, so the limit is applied here. No lease holds a drain. */
     private void seal(long proposed, long keepFrom, long neededFrom) {
-        long before = Math.min(proposed, leases.sealLimit(settings.latenessMillis()));
+        long before = Math.min(
+                proposed, Math.max(leases.sealLimit(settings.latenessMillis()), hubCheckResults.drainedUntil()));
         if (before <= sealedBefore) {
             return;
         }
