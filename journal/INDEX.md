@@ -95,6 +95,7 @@
 - [Only a quorum decides, and a lost quorum makes a new cluster](decisions/only-a-quorum-decides.md)
 - [Six witnesses for each site's log](decisions/log-witnesses.md)
 - [The sites record a claim before a hub shows a final](decisions/claims.md)
+- [Witnesses vouch for a rebooted site while a hub is away](decisions/witnesses-vouch.md)
 
 ### the hub
 

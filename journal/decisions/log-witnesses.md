@@ -49,7 +49,7 @@ Witnessing every seal would shorten that span, for twelve messages a minute on e
 
 Marks stay with their witnesses when the voters change. If a committee of six loses or gains members between two finals, its quorums share fewer witnesses until the next final renews the marks.
 
-The hubs still hold a rebooted site's finals until the other hub has checked its log. From four sites on the witnesses could replace that wait, but it also guards open answers.
+For a rebooted site, the witnesses can [vouch in an absent hub's place](witnesses-vouch.md).
 
 ## Why memory snapshots cannot be mended
 

@@ -138,7 +138,7 @@ final class ClaimCarryOver {
     }
 
     private boolean isTrusted(String voter) {
-        return !hasGoneBack(voter) && links.membership().finalsHeldAfter(voter).isEmpty();
+        return !hasGoneBack(voter) && !links.membership().mayHaveForgottenVotes(voter);
     }
 
     private boolean hasGoneBack(String voter) {

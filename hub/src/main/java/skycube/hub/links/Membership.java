@@ -79,17 +79,25 @@ public final class Membership {
      * of its log, or may have.
      */
     public OptionalLong finalsHeldAfter(String site) {
+        return unconfirmedFrom(site, List.of(sites.get(site).checkedEpoch(), sites.get(site).vouchedEpoch()));
+    }
+
+    /** Witnesses can vouch only for the records that finals rest on, so for this the other hub must have checked the log. */
+    public boolean mayHaveForgottenVotes(String site) {
+        return unconfirmedFrom(site, List.of(sites.get(site).checkedEpoch())).isPresent();
+    }
+
+    private OptionalLong unconfirmedFrom(String site, List<Long> checkedEpochs) {
         PeerLogProgress peerLog = sites.get(site).peerLog();
         return peerLog.isUnresolved() || sites.fleet().hubs().size() == 1
                 ? peerLog.disputedFrom()
-                : peerLog.unconfirmedCopyIn(
-                        sites.knownLog(site), sites.get(site).checkedEpoch());
+                : peerLog.unconfirmedCopyIn(sites.knownLog(site), checkedEpochs);
     }
 
     public boolean isAnyVoterDisputed() {
         return sites.active().stream()
                 .map(receiver -> receiver.site().name())
-                .anyMatch(site -> sites.isVoter(site) && finalsHeldAfter(site).isPresent());
+                .anyMatch(site -> sites.isVoter(site) && mayHaveForgottenVotes(site));
     }
 
     Optional<SiteStanding.Dispute> disputeOf(String site) {

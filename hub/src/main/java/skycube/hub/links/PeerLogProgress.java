@@ -51,13 +51,13 @@ record PeerLogProgress(CountedLogPrefix heard, Optional<Span> divergence) {
      * copies' sealed time. The other hub may have counted records that they lack. That holds also if nothing
      * is known of what it has heard, as after this hub has lost its disk.
      *
-     * @param checkedEpoch the site's own word of how far both hubs have followed it
+     * @param checkedEpochs the ids of epochs up to which the log needs no check by the other hub
      */
-    OptionalLong unconfirmedCopyIn(CountedLogPrefix own, long checkedEpoch) {
+    OptionalLong unconfirmedCopyIn(CountedLogPrefix own, List<Long> checkedEpochs) {
         List<Epoch> theirs = heard.history().epochs();
         OptionalLong from = OptionalLong.empty();
         for (Epoch epoch : own.history().epochs().reversed()) {
-            if (epoch.id() == checkedEpoch
+            if (checkedEpochs.contains(epoch.id())
                     || theirs.contains(epoch)
                     || (!theirs.isEmpty()
                             && epoch.afterPosition() < theirs.getLast().afterPosition())) {

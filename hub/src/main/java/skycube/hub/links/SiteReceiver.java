@@ -73,6 +73,7 @@ public final class SiteReceiver {
 
     private SiteOrderBatcher orders = new SiteOrderBatcher();
 
+    private long vouchedEpoch;
     private boolean relayed;
     private boolean leads;
 
@@ -112,6 +113,15 @@ public final class SiteReceiver {
     /** See {@link Origin#checkedEpoch}. It is 0 while no chain is followed. */
     long checkedEpoch() {
         return origin().map(Origin::checkedEpoch).orElse(0L);
+    }
+
+    /** The id of the log's newest start for which its witnesses have vouched in the other hub's place, or 0. */
+    long vouchedEpoch() {
+        return vouchedEpoch;
+    }
+
+    void onVouchedFor(long epoch) {
+        vouchedEpoch = epoch;
     }
 
     /** That of the chain which is followed, if one is. */

@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import skycube.wire.LogHistory;
+import skycube.wire.Feature;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,9 @@ import skycube.wire.vote.Quorum;
  * Tells a site that has started on disks that may be old how far the other hub's finals can reach, while that hub has yet to check the
  * log. The site need then put off no later record. Every final rests on a quorum of the log's witnesses, and a witness that is told of
  * the start records no more of a lost history. So it is enough to ask so many that the rest are no quorum.
+ *
+ * <p>If none of those holds a mark that the log lacks, the other hub has no final from a lost history and can make none. The witnesses then
+ * <em>vouch</em> for the start, and this hub goes on making finals.
  */
 final class UncheckedStartInquiry {
     interface Witnesses {
@@ -100,6 +105,9 @@ final class UncheckedStartInquiry {
                 .filter(witness -> !inquiry.heldThrough.containsKey(witness))
                 .toList();
         if (unheard.size() < Quorum.of(committee.size())) {
+            if (mayVouchFor(inquiry)) {
+                receivers.get(site).onVouchedFor(inquiry.findings().epoch());
+            }
             if (connections.sessionOf(site).orElse(null) instanceof Session session && session != inquiry.toldOn) {
                 inquiry.toldOn = session;
                 session.send(inquiry.findings(), now);
@@ -111,6 +119,17 @@ final class UncheckedStartInquiry {
                     .forEach(witness -> witnesses.ask(
                             site, witness, time -> inquiry.heldThrough.merge(witness, time, Math::max), now));
         }
+    }
+
+    /**
+     * The other hub also knows of lost records that no final rests on, and would have their windows marked. So its word is awaited while it
+     * is in reach, and whenever the site knows that its folders are copies.
+     */
+    private boolean mayVouchFor(Inquiry inquiry) {
+        return inquiry.findings().finalsEndBy() == 0
+                && !connections.peer().isUp()
+                && Feature.LOG_RULES_OF_FORMAT_9.isOnIn(receivers.fleet())
+                && inquiry.origin.uncheckedStarts().stream().allMatch(start -> start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted());
     }
 
     private boolean isCheckedByBothHubs(String site) {
