@@ -66,7 +66,7 @@ public final class PeerHub {
             hangUp(now);
             name = other;
             dialing = other.filter(hub -> self.compareTo(hub) < 0 && file.hubs().contains(hub))
-                    .map(hub -> new Dialing(dialer, self, hub))
+                    .map(hub -> Dialing.byOtherHub(dialer, self, hub))
                     .orElse(null);
         }
     }

@@ -119,9 +119,7 @@ final class RouteSelector {
 
     /** Gives up that connection, if it is on one of these routes. */
     void hangUp(Connection connection, Now now) {
-        routes.stream()
-                .filter(route -> route.dialing.sessionOn(connection) != null)
-                .forEach(route -> route.dialing.hangUp(now));
+        routes.forEach(route -> route.dialing.hangUp(connection, now));
     }
 
     /** The same as {@link #restart} without a pause, for a direct route that is taken to have failed. */

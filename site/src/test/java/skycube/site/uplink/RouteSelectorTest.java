@@ -16,9 +16,10 @@ import skycube.wire.SessionMessage;
 
 /** The hub greets on every route, and sooner on the direct one. */
 final class RouteSelectorTest {
+    private long congestionMillis;
     private final List<FakeConnection> dialed = new ArrayList<>();
     private final RouteSelector routes = new RouteSelector(
-            "fra", "east", _ -> dial("direct", 500), new TreeMap<>(Map.of("fra-2", _ -> dial("tunnel", 1_000))));
+            "fra", "east", _ -> dial("direct", 500 + congestionMillis), new TreeMap<>(Map.of("fra-2", _ -> dial("tunnel", 1_000 + congestionMillis))));
     private long time;
 
     @Test
@@ -76,6 +77,28 @@ final class RouteSelectorTest {
         assertThat(dialed).extracting(connection -> connection.route).containsExactly("direct", "direct");
     }
 
+    @Test
+    void aHandshakeThatIsSlowIsNotGivenUp() {
+        congestionMillis = 8_500;
+        routes.restart(0, now());
+        run(9_200, false);
+
+        assertThat(dialed).filteredOn(connection -> !connection.isClosed).containsExactly(dialed.getFirst());
+        assertThat(routeInUse()).isEqualTo("direct");
+    }
+
+    @Test
+    void aHandshakeThatIsStuckDelaysNoOtherAndEndsInTime() {
+        congestionMillis = 3_600_000;
+        routes.restart(0, now());
+        run(600_000, false);
+        assertThat(dialed).filteredOn(connection -> !connection.isClosed).hasSizeLessThan(9);
+
+        congestionMillis = 0;
+        run(7_000, false);
+        assertThat(routes.session()).isNotNull();
+    }
+
     private void run(long millis, boolean isStalled) {
         for (long end = time + millis; time < end; time += 50) {
             for (FakeConnection connection : dialed) {
@@ -129,7 +152,7 @@ final class RouteSelectorTest {
 
         @Override
         public long heardAt() {
-            return time;
+            return time < greetsAt ? Now.LONG_AGO : time;
         }
     }
 }
