@@ -92,6 +92,7 @@
 
 - [A drain is a promise of the site's log, which the fleet then records](decisions/drains.md)
 - [A model of the override, and why a rebooted hub still waits](decisions/votes-model.md)
+- [A site that is behind seals by the fleet's time](decisions/fleet-time.md)
 - [Only a quorum decides, and a lost quorum makes a new cluster](decisions/only-a-quorum-decides.md)
 - [Six witnesses for each site's log](decisions/log-witnesses.md)
 - [The sites record a claim before a hub shows a final](decisions/claims.md)

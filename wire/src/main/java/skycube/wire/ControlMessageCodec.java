@@ -35,6 +35,7 @@ public final class ControlMessageCodec {
                         .addAllLogs(SealDigestHistoryCodec.toProto(witness.logs()))
                         .addAllStarts(timesToProto(witness.starts()));
             case VoteRequest.ReadLog read -> out.setReadLog(SealDigestHistoryCodec.toProto(read.times()));
+case VoteRequest.TellTime _ -> out.setTellTime(true);
             case VoteRequest.Drain(var _, Span span) ->
                 out.getDrainBuilder().setFrom(span.start()).setUntil(span.end());
         }
@@ -58,6 +59,7 @@ public final class ControlMessageCodec {
                         SealDigestHistoryCodec.trailsOf(in.getWitness().getLogsList()),
                         timesOf(in.getWitness().getStartsList()));
             case READ_LOG -> new VoteRequest.ReadLog(in.getId(), SealDigestHistoryCodec.timesOf(in.getReadLog()));
+case TELL_TIME -> new VoteRequest.TellTime(in.getId());
             case DRAIN -> new VoteRequest.Drain(in.getId(), spanOf(in.getDrain()));
             case KIND_NOT_SET -> throw new CorruptException("a request for a vote is of no known kind");
         };
@@ -83,6 +85,7 @@ public final class ControlMessageCodec {
                 out.getLogReadBuilder()
                         .setKnownFrom(read.knownFrom())
                         .setFound(SealDigestHistoryCodec.toProto(read.found()));
+case VoteReply.OwnTime own -> out.setOwnTime(own.clockMillis());
             case VoteReply.Drained drained -> out.getDrainedBuilder().addAllBookedSlices(drained.bookedSlices());
         }
         return out.build().toByteArray();
@@ -102,6 +105,7 @@ public final class ControlMessageCodec {
                         in.getId(),
                         in.getLogRead().getKnownFrom(),
                         SealDigestHistoryCodec.trailOf(in.getLogRead().getFound()));
+case OWN_TIME -> new VoteReply.OwnTime(in.getId(), in.getOwnTime());
             case DRAINED ->
                 new VoteReply.Drained(in.getId(), List.copyOf(in.getDrained().getBookedSlicesList()));
             case KIND_NOT_SET -> throw new CorruptException("a voter's reply is of no known kind");

@@ -15,6 +15,8 @@ public enum Feature {
 
     /** A pane has bounds on each of its large chunks. */
     PANE_BOUNDS(10),
+    /** A hub tells the time to a site whose clocks may be wrong, by {@link VoteRequest.TellTime}. */
+    FLEET_TIME(10),
 
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
     STORED_PARKED_RANGES(10),

@@ -50,4 +50,7 @@ public sealed interface VoteReply {
 
     /** @param bookedSlices the starts of the only slices in the request's span that will ever have records */
     record Drained(long id, List<Long> bookedSlices) implements VoteReply {}
+
+    /** @param clockMillis by the site's own clocks, once it had been told the time */
+    record OwnTime(long id, long clockMillis) implements VoteReply {}
 }

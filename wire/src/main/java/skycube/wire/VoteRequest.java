@@ -42,4 +42,11 @@ public sealed interface VoteRequest {
 
     /** Asks a site to save no more batches until it has sealed that span, and to say where in it records are booked already. */
     record Drain(long id, Span span) implements VoteRequest {}
+
+    /**
+     * Tells a site the fleet's time, and asks for its own. It goes through the log so that all three nodes hear it, but changes nothing there.
+     *
+     * @param id the time, which has surely come when a node hears it
+     */
+    record TellTime(long id) implements VoteRequest {}
 }

@@ -59,7 +59,7 @@ public final class VoterState {
             case VoteRequest.Fence(long id, FleetMotion motion) -> onFence(id, motion);
             case VoteRequest.Accept(long id, FleetMotion motion) -> onAccept(id, motion);
             case VoteRequest.Witness witness -> onWitness(witness);
-            case VoteRequest.ReadLog _, VoteRequest.Drain _ ->
+            case VoteRequest.ReadLog _, VoteRequest.Drain _, VoteRequest.TellTime _ ->
                 throw new IllegalArgumentException("that request is for the site's log");
         };
     }

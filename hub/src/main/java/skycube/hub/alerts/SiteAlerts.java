@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.hub.model.SiteStatus;
 
-/** The hub's own alerts, which need no rule: one for each site that is missing, and one for each with a silent producer. */
+/** The hub's own alerts, which need no rule: for each site that is missing, has a silent producer, or has wrong clocks. */
 public enum SiteAlerts {
     MISSING("SkycubeSiteMissing") {
         @Override
@@ -35,6 +35,17 @@ public enum SiteAlerts {
         String describe(SiteStatus site) {
             return "A producer with a lease has fallen silent at the site " + site.site()
                     + ". Answers and rules may lack its records.";
+        }
+    },
+    CLOCK_WRONG("SkycubeSiteClockWrong") {
+        @Override
+        boolean holds(SiteStatus site, boolean isFiring, boolean hasJustReturned) {
+            return site.clocksWrongByMillis() != 0 || (isFiring && (hasJustReturned || !site.reachable()));
+        }
+
+        @Override
+        String describe(SiteStatus site) {
+            return "The clocks of the site " + site.site() + " are more than 10 s from the fleet's time.";
         }
     };
 

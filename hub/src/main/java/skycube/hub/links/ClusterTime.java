@@ -228,7 +228,7 @@ public final class ClusterTime {
                 && !opinions.getFirst().bearsOut(now.wall());
     }
 
-    private boolean peerAgreesWith(long time, Now now) {
+    boolean peerAgreesWith(long time, Now now) {
         return peer.filter(clock -> Math.abs(clock.time(now) - time) <= TOLERANCE_MILLIS)
                 .isPresent();
     }

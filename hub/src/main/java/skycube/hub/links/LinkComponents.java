@@ -28,6 +28,7 @@ public final class LinkComponents implements LinkState {
     private final LogWitnessCoordinator witnesses;
     private final LastHeardStore lastHeard;
     private final SiteRateTable siteRates;
+    private final SiteClockMonitor clocks;
 
     public LinkComponents(HubDependencies parts, WindowStore windowStore, WorkerPool workerPool, Now start) {
         codec = parts.codec();
@@ -38,6 +39,7 @@ public final class LinkComponents implements LinkState {
         membership = new Membership(parts, sites, connections, catalogs, start);
         syncs = new CatalogSyncs(connections, sites);
         voters = new VoterLinks(connections, sites, syncs);
+clocks = new SiteClockMonitor(sites, voters);
         tails = new TailRoutes(connections, sites);
         witnesses = new LogWitnessCoordinator(
                 parts.store(), sites.logs(), sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
@@ -166,6 +168,7 @@ public final class LinkComponents implements LinkState {
         siteRates.poll(sites.fleet(), peer().session(), now);
         membership.poll(now);
         witnesses.poll(now);
+clocks.poll(now);
         syncs.poll(now);
         boolean hasWholeCatalog = hasAllQueries(now) && !isFleetInDoubt;
         connections.hangUpOnLostSites(now);
@@ -174,6 +177,10 @@ public final class LinkComponents implements LinkState {
         peer().watchedViews().poll(connections, now);
         connections.keepAlive(catalog, now);
     }
+
+    public SiteClockMonitor clocks() {
+return clocks;
+}
 
     private void noteContacts(Now now) {
         for (SiteSession one : connections.siteSessions()) {

@@ -215,6 +215,7 @@ public final class SiteReceiver {
             Optional<Span> finalsInDoubt,
             OptionalLong finalsHeldAfter,
             RetentionHold keeping,
+long clocksWrongByMillis,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         long backlogBytes = traffic.backlog().bytes(debt);
@@ -236,7 +237,7 @@ public final class SiteReceiver {
                 debt.windows(),
                 progress().silentProducers(),
                 isSpeaking(now) ? traffic.backlog().millis(debt, backlogBytes, now) : -1,
-                keeping);
+keeping, clocksWrongByMillis);
     }
 
     public SiteTrafficMeter traffic() {

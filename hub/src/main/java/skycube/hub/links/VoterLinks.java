@@ -35,6 +35,7 @@ public final class VoterLinks {
     private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
     private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
     private final List<Received<VoteReply.Drained>> aboutDrains = new ArrayList<>();
+    private final List<Received<VoteReply.OwnTime>> aboutClocks = new ArrayList<>();
     private final List<BiConsumer<String, VoteReply.Vote>> listeners = new ArrayList<>();
 
     /** By site, the id of the last fence or proposal that was sent to it. */
@@ -91,6 +92,10 @@ public final class VoterLinks {
         return drain(aboutDrains);
     }
 
+    List<Received<VoteReply.OwnTime>> takeRepliesAboutClocks() {
+        return drain(aboutClocks);
+    }
+
     /** The other replies since the last call. */
     List<Received<VoteReply>> takeRepliesAboutLogs() {
         return drain(aboutLogs);
@@ -105,6 +110,8 @@ public final class VoterLinks {
     void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
         if (reply instanceof VoteReply.Drained drained) {
             aboutDrains.add(new Received<>(site, drained));
+} else if (reply instanceof VoteReply.OwnTime own) {
+aboutClocks.add(new Received<>(site, own));
         } else if (!(reply instanceof VoteReply.Vote vote)) {
             aboutLogs.add(new Received<>(site, reply));
         } else if (vote.verdict() != VoteReply.Verdict.GRANTED || !Objects.equals(motions.get(site), vote.id())) {

@@ -21,6 +21,7 @@ import skycube.wire.FleetSite;
  *     reach owes a window only once the time has passed in which that should have become final
  * @param silentProducers how many producers with a lease had fallen silent when the site was last heard
  * @param millisToFinal expected; -1 while no frames come
+ * @param clocksWrongByMillis how far its clocks are ahead of the fleet's time, or behind if negative. It is 0 up to 10 s
  */
 public record SiteStatus(
         FleetSite member,
@@ -40,9 +41,17 @@ public record SiteStatus(
         int windowsOwed,
         int silentProducers,
         long millisToFinal,
-        RetentionHold keeping) {
+        RetentionHold keeping,
+long clocksWrongByMillis) {
     public String site() {
         return member.name();
+    }
+
+    /** A sentence for an operator, if the site's clocks are wrong. */
+    public Optional<String> clockWarning() {
+        return clocksWrongByMillis == 0
+                ? Optional.empty()
+                : Optional.of("the clocks of the site %s are %d s %s the fleet's time. Check its time server".formatted(site(), Math.abs(clocksWrongByMillis) / 1_000, clocksWrongByMillis > 0 ? "ahead of" : "behind"));
     }
 
     public String region() {

@@ -1,5 +1,8 @@
 package skycube.hub.alerts;
 
+import skycube.cube.Span;
+import skycube.wire.DrainedTimes;
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -57,11 +60,32 @@ class SiteAlertsTest {
                 .isEmpty();
     }
 
+    @Test
+    void wrongClocksRaiseAnAlertUntilTheSiteIsHeardWithRightOnes() {
+        List<Alert> firing = next(SiteAlerts.CLOCK_WRONG, List.of(), status(FRA, true, 0, -120_000));
+
+        assertThat(firing).extracting(Alert::labels).containsExactly(Map.of("alertname", "SkycubeSiteClockWrong", "site", "fra"));
+        assertThat(next(SiteAlerts.CLOCK_WRONG, firing, status(FRA, false, 0))).isEqualTo(firing);
+        assertThat(next(SiteAlerts.CLOCK_WRONG, firing, status(FRA, true, 0))).isEmpty();
+    }
+
+    @Test
+    void aDrainedSiteIsMissingOnlyOnceItsDrainHasEnded() {
+        LongFunction<SiteStatus> drainedUntil = end -> status(FRA.with(DrainedTimes.of(new Span(0, end), List.of())), false, 0);
+
+        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME + 5_000))).isEmpty();
+        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME))).hasSize(1);
+    }
+
     private static List<Alert> next(SiteAlerts kind, List<Alert> before, SiteStatus site) {
         return kind.firing(before, List.of(site), false, TIME);
     }
 
     private static SiteStatus status(FleetSite site, boolean isReachable, int silentProducers) {
+return status(site, isReachable, silentProducers, 0);
+}
+
+private static SiteStatus status(FleetSite site, boolean isReachable, int silentProducers, long clocksWrongByMillis) {
         return new SiteStatus(
                 site,
                 "",
@@ -80,6 +104,6 @@ class SiteAlertsTest {
                 0,
                 silentProducers,
                 0,
-                new RetentionHold(0, List.of(), false));
+                new RetentionHold(0, List.of(), false), clocksWrongByMillis);
     }
 }

@@ -43,15 +43,11 @@ final class LightSiteLog implements CatalogAndVoteLog {
 
     @Override
     public CompletableFuture<VoteReply> vote(VoteRequest request) {
-        return CompletableFuture.completedFuture(
-                request instanceof VoteRequest.ReadLog read
-                        ? new VoteReply.LogRead(
-                                read.id(),
-                                0,
-                                new SealDigestHistory(read.times().stream()
-                                        .map(LightSiteLog::markAt)
-                                        .toList()))
-                        : votes.apply(request, catalog.fleet()));
+return switch (request) {
+case VoteRequest.ReadLog(long id, List<Long> times) -> CompletableFuture.completedFuture(new VoteReply.LogRead(id, 0, new SealDigestHistory(times.stream().map(LightSiteLog::markAt).toList())));
+case VoteRequest.TellTime _, VoteRequest.Drain _ -> CompletableFuture.failedFuture(new UnsupportedOperationException("a light site plays records by its own schedule"));
+default -> CompletableFuture.completedFuture(votes.apply(request, catalog.fleet()));
+};
     }
 
     @Override

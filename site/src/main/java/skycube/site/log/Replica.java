@@ -1,5 +1,6 @@
 package skycube.site.log;
 
+import skycube.wire.VoteRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -66,6 +67,7 @@ final class Replica {
     private final Schema schema;
     private final BiConsumer<String, Batch> onNamedBatch;
     private final LongConsumer onEpoch;
+    private volatile LongConsumer onFleetTime = _ -> {};
     private RaftEntries entries = new RaftEntries();
 
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
@@ -95,6 +97,11 @@ final class Replica {
         this.onEpoch = onEpoch;
         this.schema = schema;
         this.onNamedBatch = onNamedBatch;
+    }
+
+    /** The listener gets the time of each {@link VoteRequest.TellTime}. */
+    void tellFleetTimeTo(LongConsumer listener) {
+        onFleetTime = listener;
     }
 
     Summary summary() {
@@ -157,6 +164,9 @@ final class Replica {
             // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
             if (command instanceof Command.Vote(var request)) {
+if (request instanceof VoteRequest.TellTime(long time)) {
+onFleetTime.accept(time);
+}
                 outcomes.add(
                         commandTerm == id.term() ? ControlMessageCodec.encode(applying.vote(request)) : new byte[0]);
                 continue;

@@ -168,7 +168,7 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public CompletableFuture<VoteReply> vote(VoteRequest request) {
-        return commands.vote(request);
+        return commands.vote(request).thenApply(reply -> parts.clock.withOwnTime(reply, parts.environment.now()));
     }
 
     @Override

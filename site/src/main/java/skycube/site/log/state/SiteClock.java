@@ -1,5 +1,6 @@
 package skycube.site.log.state;
 
+import skycube.wire.VoteReply;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,15 +10,20 @@ import skycube.site.SiteTime;
 
 /**
  * The site's time: the median of its nodes' clocks, or of two the earlier. One wrong clock can therefore delay a seal,
- * but never bring it forward. Safe for any thread.
+ * but never bring it forward. If they are all behind, the site goes by the fleet's time for as long as a hub tells it.
+ * Safe for any thread.
  */
 public final class SiteClock {
     /** A reading is carried forward by elapsed time, which drifts by no more than some 30 ms in this long. */
     private static final long READING_LIFE_MILLIS = 600_000;
 
+    /** A hub repeats it every 5 s. This is less than a new leader's hold, so nothing is sealed by an entry that is applied again. */
+    private static final long FLEET_TIME_LIFE_MILLIS = 20_000;
+
     private static final int NODES = 3;
 
     private final Map<String, Reading> readings = new TreeMap<>();
+    private Reading fleetTime = new Reading(0, new Now(Now.LONG_AGO, 0));
 
     private record Reading(long wallMillis, Now takenAt) {
         long carriedTo(Now now) {
@@ -35,7 +41,21 @@ public final class SiteClock {
         readings.put(node, new Reading(itsWallMillis, now));
     }
 
+    /** That time had come before it was told, so however late it arrives, it brings no seal forward. */
+    public synchronized void onFleetTime(long millis, Now now) {
+        fleetTime = new Reading(millis, now);
+    }
+
     public synchronized long millis(Now now) {
+        return Math.max(ownMillis(now), fleetMillis(now));
+    }
+
+    /** Puts the time by the site's own clocks into the log's reply, if that is about the time. */
+    public synchronized VoteReply withOwnTime(VoteReply reply, Now now) {
+        return reply instanceof VoteReply.OwnTime ? new VoteReply.OwnTime(reply.id(), ownMillis(now)) : reply;
+    }
+
+    private long ownMillis(Now now) {
         long[] clocks = sortedClocks(now, reading -> reading.carriedTo(now));
         return clocks[(clocks.length - 1) / 2];
     }
@@ -45,8 +65,12 @@ public final class SiteClock {
         long millis = millis(now);
         long[] latest = sortedClocks(now, reading -> reading.latestAt(now));
         return latest.length > NODES / 2
-                ? new SiteTime(millis, millis, latest[NODES / 2])
+                ? new SiteTime(millis, millis, Math.max(millis, latest[NODES / 2]))
                 : new SiteTime(millis, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    private long fleetMillis(Now now) {
+        return now.since(fleetTime.takenAt().elapsed()) < FLEET_TIME_LIFE_MILLIS ? fleetTime.carriedTo(now) : Long.MIN_VALUE;
     }
 
     private long[] sortedClocks(Now now, ToLongFunction<Reading> shownNow) {

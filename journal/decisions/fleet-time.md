@@ -1,0 +1,23 @@
+# A site that is behind seals by the fleet's time
+
+Area: the fleet.
+
+**The problem.** With all three clocks of one site two minutes behind, every final took 125 s in place of 5 s, and nothing said why.
+
+**The decision.** A hub tells its time every 5 s to a site whose leader's clock or seal looks wrong. The request goes through the site's log, so all three nodes hear it: each parses records and credits leases by its own time.
+For 20 s a node then takes the later of that time and the site's own. The reply has the site's own time, from which the hub warns.
+
+**Why nothing is sealed early.** A told time had come before it was sent, and a node carries it on by elapsed time, so any delay errs towards the past. A hub tells its own machine's time, and only if half of the sites' leaders,
+one of them at another site, and the other hub or a second site agree. Both hubs together move no site.
+
+| option | why not |
+| --- | --- |
+| Both hubs agree, and nothing else | They may share a time server, and would then have the whole fleet seal early |
+| The hub's best guess of the time | In a small fleet it can rest on the one wrong leader |
+| An offset, kept in the log | When the clocks are put right, the site would be ahead by as much |
+| Telling every site all the time | It costs bytes on every link for a rare fault |
+| Also holding back a site that is ahead | A slow link would look the same, and hold the seal. Such a site delays no final |
+
+**What remains.** A site with a lateness of over 10 s, or whose seal is held, is told the time for as long: about 100 bytes and one entry of its log for each hub in 5 s.
+
+**Tests.** `WrongSiteClocksTest`.
