@@ -62,7 +62,7 @@ record StatusReporter(
                         .filter(span -> span.end() > time - active.get().finalsMillis()),
                 links.membership().finalsHeldAfter(receiver.site().name()),
                 need.keeping(),
-links.clocks().wrongByMillis(receiver.site().name()),
+                links.clocks().wrongByMillis(receiver.site().name()),
                 now);
     }
 }

@@ -35,7 +35,7 @@ public final class ControlMessageCodec {
                         .addAllLogs(SealDigestHistoryCodec.toProto(witness.logs()))
                         .addAllStarts(timesToProto(witness.starts()));
             case VoteRequest.ReadLog read -> out.setReadLog(SealDigestHistoryCodec.toProto(read.times()));
-case VoteRequest.TellTime _ -> out.setTellTime(true);
+            case VoteRequest.TellTime _ -> out.setTellTime(true);
             case VoteRequest.Drain(var _, Span span) ->
                 out.getDrainBuilder().setFrom(span.start()).setUntil(span.end());
         }
@@ -59,7 +59,7 @@ case VoteRequest.TellTime _ -> out.setTellTime(true);
                         SealDigestHistoryCodec.trailsOf(in.getWitness().getLogsList()),
                         timesOf(in.getWitness().getStartsList()));
             case READ_LOG -> new VoteRequest.ReadLog(in.getId(), SealDigestHistoryCodec.timesOf(in.getReadLog()));
-case TELL_TIME -> new VoteRequest.TellTime(in.getId());
+            case TELL_TIME -> new VoteRequest.TellTime(in.getId());
             case DRAIN -> new VoteRequest.Drain(in.getId(), spanOf(in.getDrain()));
             case KIND_NOT_SET -> throw new CorruptException("a request for a vote is of no known kind");
         };
@@ -85,7 +85,7 @@ case TELL_TIME -> new VoteRequest.TellTime(in.getId());
                 out.getLogReadBuilder()
                         .setKnownFrom(read.knownFrom())
                         .setFound(SealDigestHistoryCodec.toProto(read.found()));
-case VoteReply.OwnTime own -> out.setOwnTime(own.clockMillis());
+            case VoteReply.OwnTime own -> out.setOwnTime(own.clockMillis());
             case VoteReply.Drained drained -> out.getDrainedBuilder().addAllBookedSlices(drained.bookedSlices());
         }
         return out.build().toByteArray();
@@ -105,7 +105,7 @@ case VoteReply.OwnTime own -> out.setOwnTime(own.clockMillis());
                         in.getId(),
                         in.getLogRead().getKnownFrom(),
                         SealDigestHistoryCodec.trailOf(in.getLogRead().getFound()));
-case OWN_TIME -> new VoteReply.OwnTime(in.getId(), in.getOwnTime());
+            case OWN_TIME -> new VoteReply.OwnTime(in.getId(), in.getOwnTime());
             case DRAINED ->
                 new VoteReply.Drained(in.getId(), List.copyOf(in.getDrained().getBookedSlicesList()));
             case KIND_NOT_SET -> throw new CorruptException("a voter's reply is of no known kind");

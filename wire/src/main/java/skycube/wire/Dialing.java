@@ -1,9 +1,10 @@
 package skycube.wire;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.function.Predicate;
-import java.util.List;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +43,14 @@ public final class Dialing {
         this(dialer, self, hub, hub, REDIAL_MILLIS, true);
     }
 
-    private Dialing(Connection.Dialer dialer, String self, String hub, String description, long redialMillis, boolean triesOverlap) {
-this.triesOverlap = triesOverlap;
+    private Dialing(
+            Connection.Dialer dialer,
+            String self,
+            String hub,
+            String description,
+            long redialMillis,
+            boolean triesOverlap) {
+        this.triesOverlap = triesOverlap;
         this.dialer = dialer;
         this.self = self;
         this.hub = hub;
@@ -125,7 +132,9 @@ this.triesOverlap = triesOverlap;
     }
 
     private void close(Predicate<Session> isUnwanted) {
-        sessions.stream().filter(isUnwanted).forEach(session -> session.connection().close());
+        sessions.stream()
+                .filter(isUnwanted)
+                .forEach(session -> session.connection().close());
         sessions.removeIf(isUnwanted);
     }
 

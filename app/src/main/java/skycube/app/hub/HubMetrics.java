@@ -1,8 +1,8 @@
 package skycube.app.hub;
 
-import skycube.app.SystemClock;
 import java.util.Locale;
 import java.util.Optional;
+import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
@@ -50,7 +50,9 @@ final class HubMetrics {
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         long time = SystemClock.now().wall();
-status.sites().stream().filter(site -> !site.isRetired() && !site.member().isDrainedAt(time)).forEach(site -> report(site, metrics));
+        status.sites().stream()
+                .filter(site -> !site.isRetired() && !site.member().isDrainedAt(time))
+                .forEach(site -> report(site, metrics));
         status.sites().forEach(site -> reportDoubt(site, metrics));
         statusCache.queries().forEach(query -> report(query, metrics));
     }

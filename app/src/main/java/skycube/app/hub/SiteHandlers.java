@@ -74,7 +74,7 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup n
                             + " It needs every site if up to three vote, and otherwise a quorum. Bring them back, or remove the lost hub and write off the lost sites");
         }
         status.whyFinalsWait().ifPresent(warnings::add);
-status.sites().forEach(site -> site.clockWarning().ifPresent(warnings::add));
+        status.sites().forEach(site -> site.clockWarning().ifPresent(warnings::add));
         return warnings;
     }
 

@@ -39,7 +39,8 @@ class HubMetricsTest {
                 0,
                 0,
                 0,
-                new RetentionHold(0, List.of(), false), 0);
+                new RetentionHold(0, List.of(), false),
+                0);
         var metrics = new Metrics();
 
         HubMetrics.reportDoubt(site, metrics);

@@ -39,7 +39,7 @@ public final class LinkComponents implements LinkState {
         membership = new Membership(parts, sites, connections, catalogs, start);
         syncs = new CatalogSyncs(connections, sites);
         voters = new VoterLinks(connections, sites, syncs);
-clocks = new SiteClockMonitor(sites, voters);
+        clocks = new SiteClockMonitor(sites, voters);
         tails = new TailRoutes(connections, sites);
         witnesses = new LogWitnessCoordinator(
                 parts.store(), sites.logs(), sites, connections, voters, Math.floorMod(start.wall(), 1 << 27));
@@ -168,7 +168,7 @@ clocks = new SiteClockMonitor(sites, voters);
         siteRates.poll(sites.fleet(), peer().session(), now);
         membership.poll(now);
         witnesses.poll(now);
-clocks.poll(now);
+        clocks.poll(now);
         syncs.poll(now);
         boolean hasWholeCatalog = hasAllQueries(now) && !isFleetInDoubt;
         connections.hangUpOnLostSites(now);
@@ -179,8 +179,8 @@ clocks.poll(now);
     }
 
     public SiteClockMonitor clocks() {
-return clocks;
-}
+        return clocks;
+    }
 
     private void noteContacts(Now now) {
         for (SiteSession one : connections.siteSessions()) {

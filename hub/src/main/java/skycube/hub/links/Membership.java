@@ -79,7 +79,8 @@ public final class Membership {
      * of its log, or may have.
      */
     public OptionalLong finalsHeldAfter(String site) {
-        return unconfirmedFrom(site, List.of(sites.get(site).checkedEpoch(), sites.get(site).vouchedEpoch()));
+        return unconfirmedFrom(
+                site, List.of(sites.get(site).checkedEpoch(), sites.get(site).vouchedEpoch()));
     }
 
     /** Witnesses can vouch only for the records that finals rest on, so for this the other hub must have checked the log. */

@@ -1,6 +1,7 @@
 package skycube.hub.links;
 
 import static skycube.hub.links.SiteClockEstimate.TOLERANCE_MILLIS;
+
 import java.util.Map;
 import java.util.TreeMap;
 import skycube.cube.Now;
@@ -42,7 +43,9 @@ public final class SiteClockMonitor {
 
     /** By how much the site's clocks are at least ahead, or behind if it is negative. It is 0 unless they are more than 10 s off. */
     public long wrongByMillis(String site) {
-        return findings.get(site) instanceof Finding found && Math.abs(found.aheadMillis) > WRONG_MILLIS ? found.aheadMillis : 0;
+        return findings.get(site) instanceof Finding found && Math.abs(found.aheadMillis) > WRONG_MILLIS
+                ? found.aheadMillis
+                : 0;
     }
 
     void poll(Now now) {
@@ -71,13 +74,18 @@ public final class SiteClockMonitor {
                 .filter(receiver -> receiver.isSpeaking(now))
                 .forEach(receiver -> estimates.put(receiver.site().name(), SiteClockEstimate.of(receiver, now)));
         long time = now.wall();
-        long agreeing = estimates.values().stream().filter(site -> site.leaderAgreesWith(time)).count();
+        long agreeing = estimates.values().stream()
+                .filter(site -> site.leaderAgreesWith(time))
+                .count();
         if (2 * agreeing < estimates.size() || (agreeing < 2 && !sites.time().peerAgreesWith(time, now))) {
             return;
         }
         estimates.forEach((site, estimate) -> {
             boolean agrees = estimate.leaderAgreesWith(time);
-            boolean isSuspect = !agrees || estimate.sealed() > time + TOLERANCE_MILLIS || estimate.sealed() < time - LAGGING_SEAL_MILLIS || findings.containsKey(site);
+            boolean isSuspect = !agrees
+                    || estimate.sealed() > time + TOLERANCE_MILLIS
+                    || estimate.sealed() < time - LAGGING_SEAL_MILLIS
+                    || findings.containsKey(site);
             if (isSuspect && agreeing > (agrees ? 1 : 0)) {
                 voters.send(site, new VoteRequest.TellTime(time), now);
             }

@@ -215,7 +215,7 @@ public final class SiteReceiver {
             Optional<Span> finalsInDoubt,
             OptionalLong finalsHeldAfter,
             RetentionHold keeping,
-long clocksWrongByMillis,
+            long clocksWrongByMillis,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         long backlogBytes = traffic.backlog().bytes(debt);
@@ -237,7 +237,8 @@ long clocksWrongByMillis,
                 debt.windows(),
                 progress().silentProducers(),
                 isSpeaking(now) ? traffic.backlog().millis(debt, backlogBytes, now) : -1,
-keeping, clocksWrongByMillis);
+                keeping,
+                clocksWrongByMillis);
     }
 
     public SiteTrafficMeter traffic() {

@@ -1,7 +1,5 @@
 package skycube.hub.links;
 
-import skycube.wire.LogHistory;
-import skycube.wire.Feature;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,8 +10,10 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.Feature;
 import skycube.wire.FrameMessage.Origin;
 import skycube.wire.FrameMessage.StartWitnessed;
+import skycube.wire.LogHistory;
 import skycube.wire.LogHistory.Epoch;
 import skycube.wire.Session;
 import skycube.wire.vote.Quorum;
@@ -129,7 +129,8 @@ final class UncheckedStartInquiry {
         return inquiry.findings().finalsEndBy() == 0
                 && !connections.peer().isUp()
                 && Feature.LOG_RULES_OF_FORMAT_9.isOnIn(receivers.fleet())
-                && inquiry.origin.uncheckedStarts().stream().allMatch(start -> start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted());
+                && inquiry.origin.uncheckedStarts().stream()
+                        .allMatch(start -> start.folders() == LogHistory.Folders.MAYBE_OLD && !start.lossAccepted());
     }
 
     private boolean isCheckedByBothHubs(String site) {

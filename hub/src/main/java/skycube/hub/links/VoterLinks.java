@@ -110,8 +110,8 @@ public final class VoterLinks {
     void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
         if (reply instanceof VoteReply.Drained drained) {
             aboutDrains.add(new Received<>(site, drained));
-} else if (reply instanceof VoteReply.OwnTime own) {
-aboutClocks.add(new Received<>(site, own));
+        } else if (reply instanceof VoteReply.OwnTime own) {
+            aboutClocks.add(new Received<>(site, own));
         } else if (!(reply instanceof VoteReply.Vote vote)) {
             aboutLogs.add(new Received<>(site, reply));
         } else if (vote.verdict() != VoteReply.Verdict.GRANTED || !Objects.equals(motions.get(site), vote.id())) {

@@ -42,7 +42,7 @@ public record SiteStatus(
         int silentProducers,
         long millisToFinal,
         RetentionHold keeping,
-long clocksWrongByMillis) {
+        long clocksWrongByMillis) {
     public String site() {
         return member.name();
     }
@@ -51,7 +51,11 @@ long clocksWrongByMillis) {
     public Optional<String> clockWarning() {
         return clocksWrongByMillis == 0
                 ? Optional.empty()
-                : Optional.of("the clocks of the site %s are %d s %s the fleet's time. Check its time server".formatted(site(), Math.abs(clocksWrongByMillis) / 1_000, clocksWrongByMillis > 0 ? "ahead of" : "behind"));
+                : Optional.of("the clocks of the site %s are %d s %s the fleet's time. Check its time server"
+                        .formatted(
+                                site(),
+                                Math.abs(clocksWrongByMillis) / 1_000,
+                                clocksWrongByMillis > 0 ? "ahead of" : "behind"));
     }
 
     public String region() {

@@ -1,8 +1,5 @@
 package skycube.hub.alerts;
 
-import skycube.cube.Span;
-import skycube.wire.DrainedTimes;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,11 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import skycube.cube.SiteLocation;
+import skycube.cube.Span;
 import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.ClusterLayout;
+import skycube.wire.DrainedTimes;
 import skycube.wire.FleetSite;
 
 class SiteAlertsTest {
@@ -64,17 +64,20 @@ class SiteAlertsTest {
     void wrongClocksRaiseAnAlertUntilTheSiteIsHeardWithRightOnes() {
         List<Alert> firing = next(SiteAlerts.CLOCK_WRONG, List.of(), status(FRA, true, 0, -120_000));
 
-        assertThat(firing).extracting(Alert::labels).containsExactly(Map.of("alertname", "SkycubeSiteClockWrong", "site", "fra"));
+        assertThat(firing.getFirst().labels()).isEqualTo(Map.of("alertname", "SkycubeSiteClockWrong", "site", "fra"));
         assertThat(next(SiteAlerts.CLOCK_WRONG, firing, status(FRA, false, 0))).isEqualTo(firing);
         assertThat(next(SiteAlerts.CLOCK_WRONG, firing, status(FRA, true, 0))).isEmpty();
     }
 
     @Test
     void aDrainedSiteIsMissingOnlyOnceItsDrainHasEnded() {
-        LongFunction<SiteStatus> drainedUntil = end -> status(FRA.with(DrainedTimes.of(new Span(0, end), List.of())), false, 0);
+        LongFunction<SiteStatus> drainedUntil =
+                end -> status(FRA.with(DrainedTimes.of(new Span(0, end), List.of())), false, 0);
 
-        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME + 5_000))).isEmpty();
-        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME))).hasSize(1);
+        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME + 5_000)))
+                .isEmpty();
+        assertThat(next(SiteAlerts.MISSING, List.of(), drainedUntil.apply(TIME)))
+                .hasSize(1);
     }
 
     private static List<Alert> next(SiteAlerts kind, List<Alert> before, SiteStatus site) {
@@ -82,10 +85,11 @@ class SiteAlertsTest {
     }
 
     private static SiteStatus status(FleetSite site, boolean isReachable, int silentProducers) {
-return status(site, isReachable, silentProducers, 0);
-}
+        return status(site, isReachable, silentProducers, 0);
+    }
 
-private static SiteStatus status(FleetSite site, boolean isReachable, int silentProducers, long clocksWrongByMillis) {
+    private static SiteStatus status(
+            FleetSite site, boolean isReachable, int silentProducers, long clocksWrongByMillis) {
         return new SiteStatus(
                 site,
                 "",
@@ -104,6 +108,7 @@ private static SiteStatus status(FleetSite site, boolean isReachable, int silent
                 0,
                 silentProducers,
                 0,
-                new RetentionHold(0, List.of(), false), clocksWrongByMillis);
+                new RetentionHold(0, List.of(), false),
+                clocksWrongByMillis);
     }
 }

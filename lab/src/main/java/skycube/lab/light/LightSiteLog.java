@@ -43,11 +43,18 @@ final class LightSiteLog implements CatalogAndVoteLog {
 
     @Override
     public CompletableFuture<VoteReply> vote(VoteRequest request) {
-return switch (request) {
-case VoteRequest.ReadLog(long id, List<Long> times) -> CompletableFuture.completedFuture(new VoteReply.LogRead(id, 0, new SealDigestHistory(times.stream().map(LightSiteLog::markAt).toList())));
-case VoteRequest.TellTime _, VoteRequest.Drain _ -> CompletableFuture.failedFuture(new UnsupportedOperationException("a light site plays records by its own schedule"));
-default -> CompletableFuture.completedFuture(votes.apply(request, catalog.fleet()));
-};
+        return switch (request) {
+            case VoteRequest.ReadLog(long id, List<Long> times) ->
+                CompletableFuture.completedFuture(new VoteReply.LogRead(
+                        id,
+                        0,
+                        new SealDigestHistory(
+                                times.stream().map(LightSiteLog::markAt).toList())));
+            case VoteRequest.TellTime _, VoteRequest.Drain _ ->
+                CompletableFuture.failedFuture(
+                        new UnsupportedOperationException("a light site plays records by its own schedule"));
+            default -> CompletableFuture.completedFuture(votes.apply(request, catalog.fleet()));
+        };
     }
 
     @Override

@@ -182,7 +182,7 @@ class DataLossTest {
     @Test
     void aSiteThatOnlyMovedToCopiedFoldersNeedsTheOtherHubJustOnce() {
         hubs.machine(EAST).kill();
-        hubs.restartSiteOn(1, site().log().copy().onCopiedFolders());
+        hubs.restartSiteOn(1, site().log().copy().onKnownCopies());
         runUntil(60);
         assertThat(answer(WEST, 40).isFinal()).isFalse();
 

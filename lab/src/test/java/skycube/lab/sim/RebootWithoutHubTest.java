@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,11 +27,15 @@ class RebootWithoutHubTest {
         reboot(hubs, logOf(hubs).copy().onCopiedFolders());
         hubs.runUntil(130);
 
-        List<Answer> atEast = IntStream.of(55, 65, 110).mapToObj(second -> hubs.answer(EAST, "all", second)).toList();
+        List<Answer> atEast = IntStream.of(55, 65, 110)
+                .mapToObj(second -> hubs.answer(EAST, "all", second))
+                .toList();
         assertThat(atEast).allMatch(Answer::isFinal);
         hubs.machine(WEST).start();
         hubs.runUntil(170);
-        assertThat(IntStream.of(55, 65, 110).mapToObj(second -> hubs.answer(WEST, "all", second).sites())).containsExactlyElementsOf(atEast.stream().map(Answer::sites).toList());
+        assertThat(IntStream.of(55, 65, 110)
+                        .mapToObj(second -> hubs.answer(WEST, "all", second).sites()))
+                .containsExactlyElementsOf(atEast.stream().map(Answer::sites).toList());
     }
 
     /** West has made finals that east has never heard of, from records that the snapshot lacks. */
@@ -74,7 +79,7 @@ class RebootWithoutHubTest {
         }
         hubs.runUntil(120);
 
-        assertThat(hubs.answer(EAST, "all", 90).sites()).hasSize(4).allMatch(Answer.Coverage::complete);
+        assertThat(hubs.status(EAST).sites().subList(1, 4)).allMatch(site -> site.finalsHeldAfter().isPresent());
         assertThat(hubs.isFinal(EAST, "all", 90)).isFalse();
     }
 

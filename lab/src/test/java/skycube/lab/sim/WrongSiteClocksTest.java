@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -11,8 +12,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
 
 /** Clocks go wrong at second 30, while the producers' stay right. */
 @Execution(CONCURRENT)
@@ -26,7 +27,9 @@ class WrongSiteClocksTest {
 
         for (int start = 25; start < 120; start += 5) {
             hubs.runUntil(start + 5 + 30);
-            assertThat(hubs.isFinal(WEST, "all", start)).as("final from second %d", start).isTrue();
+            assertThat(hubs.isFinal(WEST, "all", start))
+                    .as("final from second %d", start)
+                    .isTrue();
         }
         assertThat(warnings(hubs)).hasSize(2).allMatch(warning -> warning.contains("s1") && warning.contains("behind"));
         setClocks(hubs, 1, 3, 0);
@@ -64,7 +67,8 @@ class WrongSiteClocksTest {
         for (int second = 0; second < 60; second++) {
             hubs.run(1);
             long now = hubs.world().timeline().now();
-            assertThat(hubs.world().sites()).allMatch(site -> site.log().sealPosition(now).isEmpty());
+            assertThat(hubs.world().sites())
+                    .allMatch(site -> site.log().sealPosition(now).isEmpty());
         }
     }
 
@@ -72,10 +76,15 @@ class WrongSiteClocksTest {
     private static void setClocks(TwoHubs hubs, int number, int nodes, long offMillis) {
         SimulatedSite site = hubs.world().sites().get(number);
         SimulatedNode leader = site.leader().orElseThrow();
-        site.nodes().stream().filter(node -> nodes == 3 || node.equals(leader) == (nodes == 1)).forEach(node -> node.machine().setClockOff(offMillis));
+        site.nodes().stream()
+                .filter(node -> nodes == 3 || node.equals(leader) == (nodes == 1))
+                .forEach(node -> node.machine().setClockOff(offMillis));
     }
 
     private static List<String> warnings(TwoHubs hubs) {
-        return Stream.of(EAST, WEST).flatMap(hub -> hubs.status(hub).sites().stream()).flatMap(site -> site.clockWarning().stream()).toList();
+        return Stream.of(EAST, WEST)
+                .flatMap(hub -> hubs.status(hub).sites().stream())
+                .flatMap(site -> site.clockWarning().stream())
+                .toList();
     }
 }

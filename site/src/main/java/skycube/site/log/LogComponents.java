@@ -99,7 +99,7 @@ final class LogComponents {
                     config.listener().discardFrom(sealedBefore);
                     epochsBegun.release();
                 });
-replica.tellFleetTimeTo(time -> clock.onFleetTime(time, environment.now()));
+        replica.tellFleetTimeTo(time -> clock.onFleetTime(time, environment.now()));
 
         copies = new RestoredFolderDetector(config.folder());
         if (copies.isCopy()) {

@@ -1,6 +1,5 @@
 package skycube.site.log;
 
-import skycube.wire.VoteRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -33,6 +32,7 @@ import skycube.wire.Catalog;
 import skycube.wire.ControlMessageCodec;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.SealDigest;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the summaries need none. */
@@ -164,9 +164,9 @@ final class Replica {
             // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
             if (command instanceof Command.Vote(var request)) {
-if (request instanceof VoteRequest.TellTime(long time)) {
-onFleetTime.accept(time);
-}
+                if (request instanceof VoteRequest.TellTime(long time)) {
+                    onFleetTime.accept(time);
+                }
                 outcomes.add(
                         commandTerm == id.term() ? ControlMessageCodec.encode(applying.vote(request)) : new byte[0]);
                 continue;

@@ -19,7 +19,10 @@ final class RouteSelectorTest {
     private long congestionMillis;
     private final List<FakeConnection> dialed = new ArrayList<>();
     private final RouteSelector routes = new RouteSelector(
-            "fra", "east", _ -> dial("direct", 500 + congestionMillis), new TreeMap<>(Map.of("fra-2", _ -> dial("tunnel", 1_000 + congestionMillis))));
+            "fra",
+            "east",
+            _ -> dial("direct", 500 + congestionMillis),
+            new TreeMap<>(Map.of("fra-2", _ -> dial("tunnel", 1_000 + congestionMillis))));
     private long time;
 
     @Test

@@ -214,7 +214,11 @@ public final class SimulatedNode implements CatalogAndVoteLog {
     @Override
     public CompletableFuture<VoteReply> vote(VoteRequest request) {
         var reply = new CompletableFuture<VoteReply>();
-        machine.post(voteDelays.nextInt(50), () -> site.vote(this, request).map(given -> clock.withOwnTime(given, machine.now())).ifPresent(reply::complete));
+        machine.post(
+                voteDelays.nextInt(50),
+                () -> site.vote(this, request)
+                        .map(given -> clock.withOwnTime(given, machine.now()))
+                        .ifPresent(reply::complete));
         return reply;
     }
 
@@ -292,10 +296,10 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         List<Command> commands = site.log().commands();
         while (applied < commands.size()) {
             Command command = commands.get(applied++);
-if (command instanceof Command.Vote(VoteRequest.TellTime(long time))) {
-clock.onFleetTime(time, machine.now());
-}
-state.apply(command);
+            if (command instanceof Command.Vote(VoteRequest.TellTime(long time))) {
+                clock.onFleetTime(time, machine.now());
+            }
+            state.apply(command);
         }
         if (shown != state.catalog() && conflictsWithFleet()) {
             exit();

@@ -125,8 +125,8 @@ public final class LogState {
                 yield new VoteReply.Drained(
                         id, Arrays.stream(recordWriter.slices(span)).boxed().toList());
             }
-// Only a node has a clock, so the leader replies in the log's place.
-case VoteRequest.TellTime(long id) -> new VoteReply.OwnTime(id, id);
+            // Only a node has a clock, so the leader replies in the log's place.
+            case VoteRequest.TellTime(long id) -> new VoteReply.OwnTime(id, id);
             default -> votes.apply(request, catalog.fleet());
         };
     }

@@ -1,12 +1,12 @@
 package skycube.site.log.state;
 
-import skycube.wire.VoteReply;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import skycube.cube.Now;
 import skycube.site.SiteTime;
+import skycube.wire.VoteReply;
 
 /**
  * The site's time: the median of its nodes' clocks, or of two the earlier. One wrong clock can therefore delay a seal,
@@ -70,7 +70,9 @@ public final class SiteClock {
     }
 
     private long fleetMillis(Now now) {
-        return now.since(fleetTime.takenAt().elapsed()) < FLEET_TIME_LIFE_MILLIS ? fleetTime.carriedTo(now) : Long.MIN_VALUE;
+        return now.since(fleetTime.takenAt().elapsed()) < FLEET_TIME_LIFE_MILLIS
+                ? fleetTime.carriedTo(now)
+                : Long.MIN_VALUE;
     }
 
     private long[] sortedClocks(Now now, ToLongFunction<Reading> shownNow) {
