@@ -18,6 +18,9 @@ Let hub A be up and hub B away. Site S starts on disks that may be old, with the
 
 A's own finals are still witnessed and claimed as ever. If a reply shows a mark that H lacks, the hold stays.
 
+**What failed.** Step 3 did not hold as built. A witness that had just rebooted could reply before its first frame told of that, and passed for checked by its old chain. The test in which three sites reboot found it,
+and the backlog's verdict had the same hole. A witness is now asked only on a connection that has brought frames of the checked chain.
+
 ## What it does not show
 
 - **Lost records that no final rests on.** If S did go back, only B had heard more, and no final had counted that, then A makes finals without `data_loss`. B refuses the log on its return, and the status names the span.

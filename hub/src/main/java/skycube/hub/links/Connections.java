@@ -14,6 +14,7 @@ import skycube.wire.Catalog;
 import skycube.wire.CatalogPieceEncoder;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
+import skycube.wire.FrameChainId;
 import skycube.wire.Message;
 import skycube.wire.Session;
 
@@ -53,10 +54,20 @@ public final class Connections {
      * brought the last frame, or else the newest.
      */
     public Optional<Session> sessionOf(String site) {
+        return bestSessionOf(site).map(SiteSession::session);
+    }
+
+    /** Whether what is sent to the site goes to the very process that has sent frames of that chain. */
+    boolean leadsToSenderOf(String site, FrameChainId chain, Now now) {
+        return bestSessionOf(site)
+                .filter(best -> best.isInReach(now) && best.lastChain().equals(chain))
+                .isPresent();
+    }
+
+    private Optional<SiteSession> bestSessionOf(String site) {
         return sessionsOf(site).stream()
                 .filter(one -> one.session().isGreeted())
-                .reduce((older, newer) -> SiteSession.RANK.compare(newer, older) >= 0 ? newer : older)
-                .map(SiteSession::session);
+                .reduce((older, newer) -> SiteSession.RANK.compare(newer, older) >= 0 ? newer : older);
     }
 
     public Stream<String> sitesInReach(Now now) {

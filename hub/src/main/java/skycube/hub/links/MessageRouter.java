@@ -197,7 +197,7 @@ final class MessageRouter {
 
     private void onFrame(SiteSession from, EncodedFrame frame, Now now) {
         FrameValidator.check(frame);
-        from.onFrame(now);
+        from.onFrame(frame.chain(), now);
         Session session = from.session();
         intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
                 .ifPresent(reason -> session.send(new SessionMessage.Refused(reason), now));

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.BulkBytesAcknowledger;
 import skycube.wire.FlowMessage.FlowControl;
+import skycube.wire.FrameChainId;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.Session;
 
@@ -28,6 +29,7 @@ final class SiteSession {
     private final Session session;
     private final BulkBytesAcknowledger pages = new BulkBytesAcknowledger();
     private @Nullable FlowControl told;
+    private FrameChainId lastChain = FrameChainId.NONE;
     private long frameAt = Now.LONG_AGO;
 
     SiteSession(Session session) {
@@ -47,8 +49,14 @@ final class SiteSession {
         return session.connection().peer();
     }
 
-    void onFrame(Now now) {
+    void onFrame(FrameChainId chain, Now now) {
+        lastChain = chain;
         frameAt = now.elapsed();
+    }
+
+    /** That of the last frame that came on it. */
+    FrameChainId lastChain() {
+        return lastChain;
     }
 
     boolean isInReach(Now now) {

@@ -99,7 +99,7 @@ final class UncheckedStartInquiry {
         return receivers.fleet().hubs().size() > 1 && !(connections.peer().isUp() && isCheckedByBothHubs(site));
     }
 
-    /** A witness whose own disks may be old may have forgotten a mark, so it is not asked. */
+    /** A witness whose own disks may be old may have forgotten a mark, so it is not asked. Only its first frame shows that, and it can reply sooner. */
     private void pursue(String site, Inquiry inquiry, Set<String> committee, Now now) {
         List<String> unheard = committee.stream()
                 .filter(witness -> !inquiry.heldThrough.containsKey(witness))
@@ -115,7 +115,9 @@ final class UncheckedStartInquiry {
         } else if (now.since(inquiry.askedAt) >= WitnessCommittee.RETRY_MILLIS) {
             inquiry.askedAt = now.elapsed();
             unheard.stream()
-                    .filter(this::isCheckedByBothHubs)
+                    .filter(witness -> isCheckedByBothHubs(witness)
+                            && connections.leadsToSenderOf(
+                                    witness, receivers.get(witness).chain(), now))
                     .forEach(witness -> witnesses.ask(
                             site, witness, time -> inquiry.heldThrough.merge(witness, time, Math::max), now));
         }

@@ -79,7 +79,8 @@ class RebootWithoutHubTest {
         }
         hubs.runUntil(120);
 
-        assertThat(hubs.status(EAST).sites().subList(1, 4)).allMatch(site -> site.finalsHeldAfter().isPresent());
+        assertThat(hubs.status(EAST).sites().subList(1, 4))
+                .allMatch(site -> site.finalsHeldAfter().isPresent());
         assertThat(hubs.isFinal(EAST, "all", 90)).isFalse();
     }
 
