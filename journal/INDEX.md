@@ -145,6 +145,7 @@
 - [A flood's tail crosses as sorted pages](decisions/tail-pages.md)
 - [A leader without a way to the hubs](decisions/tunnels.md)
 - [A second attempt at 400 kB for 400 queries](decisions/operators-bytes-again.md)
+- [A small question goes ahead of the backlog](decisions/questions-first.md)
 - [Bounds that are narrow, and not only true](decisions/narrow-bounds.md)
 - [Caps in proportion to a group](decisions/relative-caps.md)
 - [Carrying the link: what TLS costs](decisions/link-transport.md)

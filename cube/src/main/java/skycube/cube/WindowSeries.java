@@ -15,6 +15,11 @@ public record WindowSeries(long length, long slide, long first) {
         return new WindowSeries(window.length(), ONCE_MILLIS, window.start());
     }
 
+    /** Whether it stands for one window, as a one-time question's does. */
+    public boolean isOnce() {
+        return slide == ONCE_MILLIS;
+    }
+
     public Span window(long start) {
         return new Span(start, start + length);
     }

@@ -29,7 +29,7 @@ import skycube.wire.OrderMessage.Steer;
 import skycube.wire.OrderMessage.TooCostly;
 
 /**
- * Builds one chain's frames. A frame spends its bytes first on the cheap {@link FirstReport}s. Next come the refreshes
+ * Builds one chain's frames. A frame spends its bytes first on the cheap {@link FirstReport}s and on small questions. Next come the refreshes
  * that are due, cheapest first, and none takes more than a fair share of the link. The rest goes to top-ups, within the
  * hubs' {@link TailRateLimit}, beginning with the window that is nearest to done. While a hub {@linkplain Steer#awaited
  * awaits} replies, top-ups are small and long tails wait. {@link ViewReporter} explains refreshes and top-ups.
@@ -49,6 +49,9 @@ final class FrameScheduler implements FrameSource {
 
     /** What one report may take although the {@link FrameCredit} is used up. */
     private static final long UNCREDITED_BYTES = 6_000;
+
+    /** Some thousands of log lines. A larger answer is part of the backlog. */
+    private static final long SMALL_QUESTION_BYTES = 250_000;
 
     private static final int MOST_EARLY_ORDERS = 64;
     private static final long EARLY_MILLIS = 5_000;
@@ -280,6 +283,7 @@ final class FrameScheduler implements FrameSource {
         if (!wereRefreshesCrowdedOut) {
             owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
         }
+        answerQuestions(draft, maxBytes, now);
         if (resumes && !ranOutOfTime && !wereRefreshesCrowdedOut) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
             // costly.
@@ -397,6 +401,26 @@ final class FrameScheduler implements FrameSource {
         if (draft.room() > 0) {
             report.channel()
                     .topUp(report.sealed(), report.bytes() > maxBytes ? 0 : withinCredit(draft.room()), draft, now);
+        }
+    }
+
+    /** Somebody waits for a one-time question, so a small one goes ahead of the backlog. Half of the frame stays for the refreshes. */
+    private void answerQuestions(FrameDraft draft, long maxBytes, Now now) {
+        var questions = new ArrayList<Errand>();
+        for (ViewReporter channel : wereRefreshesCrowdedOut ? List.<ViewReporter>of() : channels.active()) {
+            channel.windows().follower().questioned().distinct().forEach(window -> {
+                if (channel.windows().outboxes().find(window) instanceof WindowOutbox outbox) {
+                    questions.add(new Errand(channel, outbox, channel.backlogBytes(outbox), 0));
+                }
+            });
+        }
+        questions.removeIf(question -> question.bytes() == 0 || question.bytes() > SMALL_QUESTION_BYTES);
+        questions.sort(Comparator.comparingLong(Errand::bytes));
+        for (Errand question : questions) {
+            long room = draft.room() - maxBytes / 2;
+            if (room > 0) {
+                pace.spend(question.channel().topUp(List.of(question.outbox()), withinCredit(room), draft, now));
+            }
         }
     }
 

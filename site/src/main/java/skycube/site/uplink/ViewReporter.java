@@ -222,7 +222,7 @@ final class ViewReporter {
                 : Optional.empty();
     }
 
-    /** Log lines are never urgent, so they wait for the hubs' pace, and for all that makes another answer useful. */
+    /** Log lines are never urgent. Few of them go ahead as a small question, and many wait for the hubs' pace. */
     long urgentBytes(WindowOutbox outbox) {
         return !view.listsRecords() && outbox.urgentBacklog() > 0 ? 1 + topUpPrice.bytesOf(outbox.urgentBacklog()) : 0;
     }

@@ -93,6 +93,14 @@ final class WindowSeriesTracker {
         }
     }
 
+    /** The windows that one-time questions ask for. */
+    Stream<Span> questioned() {
+        return demanded.stream()
+                .map(ViewDemand::windows)
+                .filter(WindowSeries::isOnce)
+                .map(once -> once.window(once.first()));
+    }
+
     /** The demands that still have a window which is not sealed. */
     private List<ViewDemand> unsealed(long sealedBefore) {
         return demanded.stream()
