@@ -29,7 +29,8 @@ public record ViewDemand(
         OptionalLong partOf,
         String owner,
         ReportPace pace,
-        ReportPace unwatchedPace) {
+        ReportPace unwatchedPace,
+ boolean isOneTime) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -58,7 +59,7 @@ public record ViewDemand(
                 OptionalLong.empty(),
                 "",
                 ReportPace.AT_REFRESH,
-                ReportPace.AT_REFRESH);
+                ReportPace.AT_REFRESH, false);
     }
 
     /** The same for those panes of its windows. */
@@ -76,7 +77,7 @@ public record ViewDemand(
                 partOf,
                 owner,
                 pace,
-                unwatchedPace);
+                unwatchedPace, isOneTime);
     }
 
     /** The same for some of its windows, under another view, such as a bundle's. */
@@ -94,7 +95,7 @@ public record ViewDemand(
                 partOf,
                 owner,
                 pace,
-                unwatchedPace);
+                unwatchedPace, isOneTime);
     }
 
     /** Without the windows that start at that time or later. */
@@ -116,7 +117,7 @@ public record ViewDemand(
                 OptionalLong.of(query),
                 owner,
                 pace,
-                unwatchedPace);
+                unwatchedPace, isOneTime);
     }
 
     public ViewDemand askedBy(String asker) {
@@ -133,8 +134,12 @@ public record ViewDemand(
                 partOf,
                 asker,
                 pace,
-                unwatchedPace);
+                unwatchedPace, isOneTime);
     }
+
+    public ViewDemand asOneTime() {
+return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, partOf, owner, pace, unwatchedPace, true);
+}
 
     public ViewDemand withUnwatchedPace(ReportPace slower) {
         return new ViewDemand(
@@ -150,7 +155,7 @@ public record ViewDemand(
                 partOf,
                 owner,
                 pace,
-                slower);
+                slower, isOneTime);
     }
 
     /** What is left of it while nobody watches the query. If it is reported less often, small groups wait for the window's end too. */
@@ -170,7 +175,7 @@ public record ViewDemand(
                 partOf,
                 owner,
                 unwatchedPace,
-                unwatchedPace);
+                unwatchedPace, isOneTime);
     }
 
     /** A demand that has no end, under the view's own id. */

@@ -1,5 +1,11 @@
 package skycube.site.views;
 
+import skycube.cube.WindowSeries;
+import skycube.cube.ViewDemand;
+import skycube.cube.View;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -43,7 +49,10 @@ final class ViewPaneManager {
     private final long scratchBytes;
     private final LongSupplier elapsedMillis;
     private volatile long diskShortUntil = Long.MIN_VALUE;
-    private volatile BooleanSupplier storesBounds = () -> false;
+    /** By the view's id, the windows of the one-time questions. */
+private volatile Map<Long, List<WindowSeries>> questions = Map.of();
+
+private volatile BooleanSupplier storesBounds = () -> false;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
     private final List<Object> sliceLocks =
@@ -75,7 +84,11 @@ final class ViewPaneManager {
         storesBounds = isAllowed;
     }
 
-    PaneFileSet files() {
+    void demand(List<ViewDemand> demands, Function<View, SiteSpecializedView> binder) {
+questions = demands.stream().filter(ViewDemand::isOneTime).collect(Collectors.groupingBy(demand -> binder.apply(demand.view()).id(), Collectors.mapping(ViewDemand::windows, Collectors.toList())));
+}
+
+PaneFileSet files() {
         return panes;
     }
 
@@ -111,17 +124,16 @@ final class ViewPaneManager {
      * it. Views that have the slice within a longer pane are skipped, unless the asking view has too, which shows that
      * short windows are being read.
      *
-     * @param readers gives the ids of the views that are waiting for that slice now. On a short disk, the others' panes would be gone unread.
+     * @param readers gives the ids of the views that are waiting for that slice now. Only they are taken along by a one-time question, and on a short disk, where the others' panes would be gone unread.
      */
     void repair(SiteSpecializedView asker, long slice, LiveTotalsSnapshot snapshot, Supplier<Set<Long>> readers) {
         Span span = PaneLength.SLICE.around(slice);
         synchronized (lockOf(slice)) {
             if (!unstored(Stream.of(asker), span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
-                boolean hasRoom = elapsedMillis.getAsLong() >= diskShortUntil;
-                Set<Long> reading = hasRoom ? Set.of() : readers.get();
+                boolean isForAll = elapsedMillis.getAsLong() >= diskShortUntil && !isAskedOnce(asker, slice); Set<Long> reading = isForAll ? Set.of() : readers.get();
                 Stream<SiteSpecializedView> others = lacking(kept.get().distinct(), span).stream()
-                        .filter(view -> hasRoom || reading.contains(view.id()))
+                        .filter(view -> isForAll || reading.contains(view.id()))
                         .filter(view -> sparesNone || !isInLongerPane(view, slice, snapshot));
                 compute(span, unstored(Stream.concat(Stream.of(asker), others), span), snapshot);
             }
@@ -284,7 +296,11 @@ final class ViewPaneManager {
         return lacking(List.copyOf(byId.values()), span);
     }
 
-    private boolean isInLongerPane(SiteSpecializedView view, long slice, LiveTotalsSnapshot snapshot) {
+    private boolean isAskedOnce(SiteSpecializedView view, long slice) {
+return questions.getOrDefault(view.id(), List.of()).stream().anyMatch(windows -> windows.window(windows.first()).contains(slice));
+}
+
+private boolean isInLongerPane(SiteSpecializedView view, long slice, LiveTotalsSnapshot snapshot) {
         return Stream.of(PaneLength.MINUTE, PaneLength.HOUR)
                 .anyMatch(
                         grain -> shelf(view, snapshot).find(grain.around(slice)).isPresent());
