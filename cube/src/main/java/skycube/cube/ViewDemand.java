@@ -30,7 +30,7 @@ public record ViewDemand(
         String owner,
         ReportPace pace,
         ReportPace unwatchedPace,
- boolean isOneTime) {
+        boolean isOneTime) {
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -59,7 +59,8 @@ public record ViewDemand(
                 OptionalLong.empty(),
                 "",
                 ReportPace.AT_REFRESH,
-                ReportPace.AT_REFRESH, false);
+                ReportPace.AT_REFRESH,
+                false);
     }
 
     /** The same for those panes of its windows. */
@@ -77,7 +78,8 @@ public record ViewDemand(
                 partOf,
                 owner,
                 pace,
-                unwatchedPace, isOneTime);
+                unwatchedPace,
+                isOneTime);
     }
 
     /** The same for some of its windows, under another view, such as a bundle's. */
@@ -95,7 +97,8 @@ public record ViewDemand(
                 partOf,
                 owner,
                 pace,
-                unwatchedPace, isOneTime);
+                unwatchedPace,
+                isOneTime);
     }
 
     /** Without the windows that start at that time or later. */
@@ -117,7 +120,8 @@ public record ViewDemand(
                 OptionalLong.of(query),
                 owner,
                 pace,
-                unwatchedPace, isOneTime);
+                unwatchedPace,
+                isOneTime);
     }
 
     public ViewDemand askedBy(String asker) {
@@ -134,12 +138,27 @@ public record ViewDemand(
                 partOf,
                 asker,
                 pace,
-                unwatchedPace, isOneTime);
+                unwatchedPace,
+                isOneTime);
     }
 
     public ViewDemand asOneTime() {
-return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, listsAll, reachMillis, partOf, owner, pace, unwatchedPace, true);
-}
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                owner,
+                pace,
+                unwatchedPace,
+                true);
+    }
 
     public ViewDemand withUnwatchedPace(ReportPace slower) {
         return new ViewDemand(
@@ -155,7 +174,8 @@ return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, lis
                 partOf,
                 owner,
                 pace,
-                slower, isOneTime);
+                slower,
+                isOneTime);
     }
 
     /** What is left of it while nobody watches the query. If it is reported less often, small groups wait for the window's end too. */
@@ -175,7 +195,8 @@ return new ViewDemand(id, view, windows, until, refreshMillis, whole, depth, lis
                 partOf,
                 owner,
                 unwatchedPace,
-                unwatchedPace, isOneTime);
+                unwatchedPace,
+                isOneTime);
     }
 
     /** A demand that has no end, under the view's own id. */

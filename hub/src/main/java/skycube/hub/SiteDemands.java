@@ -145,8 +145,9 @@ public final class SiteDemands {
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
         var demand = new ViewDemand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll())
                 .withUnwatchedPace(unwatchedPaceOf(definition));
-        ViewDemand reported = SlidingPanePolicy.of(definition, plan).map(demand::byPanes).orElse(demand);
-return definition.isLookBack() ? reported.asOneTime() : reported;
+        ViewDemand reported =
+                SlidingPanePolicy.of(definition, plan).map(demand::byPanes).orElse(demand);
+        return definition.isLookBack() ? reported.asOneTime() : reported;
     }
 
     /** A one-time question lives only while somebody waits for it. A rule needs no such case, since both hubs follow it. */

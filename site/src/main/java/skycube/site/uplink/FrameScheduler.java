@@ -112,6 +112,9 @@ final class FrameScheduler implements FrameSource {
 
     private boolean hasLoadedAhead;
 
+    /** Whether the present round is the first. That one has all views and whole windows, and takes seconds when the 15 s are half over. */
+    private boolean isFirstRound = true;
+
     /** No frame is built at an earlier cut, since the last leader may have reported up to here. */
     private long leastPosition;
 
@@ -161,6 +164,7 @@ final class FrameScheduler implements FrameSource {
         });
         demanded = byView;
         siblings = new SiblingViews(byView);
+        putWatchedFirst();
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
                 .toList();
@@ -284,7 +288,10 @@ final class FrameScheduler implements FrameSource {
             owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
         }
         answerQuestions(draft, maxBytes, now);
-        if (resumes && !ranOutOfTime && !wereRefreshesCrowdedOut) {
+        if (resumes && isFirstRound && !due.element().isWatched() && !wereRefreshesCrowdedOut) {
+            // What the watched views have left over takes turns with the refreshes that nobody waits for.
+            topUp(owed, draft, maxBytes, false, now);
+        } else if (resumes && !ranOutOfTime && !wereRefreshesCrowdedOut) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
             // costly.
             topUp(owed, draft, maxBytes, true, now);
@@ -294,6 +301,7 @@ final class FrameScheduler implements FrameSource {
         wereRefreshesCrowdedOut = !hasRefreshed && !due.isEmpty();
         if (hasRefreshed) {
             timer.onRefreshed();
+            isFirstRound &= !due.isEmpty();
         }
         if (due.isEmpty() && !ranOutOfTime) {
             topUp(owed, draft, maxBytes, false, now);
@@ -374,7 +382,18 @@ final class FrameScheduler implements FrameSource {
                 .sorted(Comparator.comparingInt(Refresh::magnitude))
                 .toList();
         round.forEach(refresh -> due.add(refresh.channel));
+        putWatchedFirst();
         fairBytes = fairShare(round, 2 * bytesPerSecond);
+    }
+
+    private void putWatchedFirst() {
+        if (isFirstRound) {
+            List<ViewReporter> sorted = due.stream()
+                    .sorted(Comparator.comparing(channel -> !channel.isWatched()))
+                    .toList();
+            due.clear();
+            due.addAll(sorted);
+        }
     }
 
     /**

@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 public final class OutboxBudget {
     public static final OutboxBudget UNLIMITED = new OutboxBudget(Long.MAX_VALUE, () -> Long.MAX_VALUE);
 
-    /** An outbox without groups takes less, unless its tables were once large. */
+    /** An outbox with few groups takes less, unless their names are long or its tables were once large. */
     private static final long EMPTY_OUTBOX_BYTES = 16 << 10;
 
     private final long heapBytes;
@@ -57,7 +57,7 @@ public final class OutboxBudget {
 
     static boolean holdsAnything(ViewReporter channel) {
         for (WindowOutbox outbox : channel.windows().outboxes().all()) {
-            if (outbox.withheldGroups() > 0 || outbox.memoryBytes() > EMPTY_OUTBOX_BYTES) {
+            if (outbox.withheldGroups() > WindowOutbox.FEW_GROUPS || outbox.memoryBytes() > EMPTY_OUTBOX_BYTES) {
                 return true;
             }
         }

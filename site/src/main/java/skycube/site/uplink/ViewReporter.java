@@ -134,6 +134,10 @@ final class ViewReporter {
         windows.onSteer(steer);
     }
 
+    boolean isWatched() {
+        return cadence.isWatched();
+    }
+
     boolean isAwaited(Now now) {
         return cadence.isAwaited(now);
     }

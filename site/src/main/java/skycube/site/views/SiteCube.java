@@ -256,7 +256,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
                         .map(ViewDemand::view)
                         .collect(Collectors.toSet()));
         retained.demand(demands, this::bind);
-panes.demand(demands, this::bind);
+        panes.demand(demands, this::bind);
         loads.listings().demand(wanted, this::bind);
     }
 

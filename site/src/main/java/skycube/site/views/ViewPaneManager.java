@@ -1,11 +1,5 @@
 package skycube.site.views;
 
-import skycube.cube.WindowSeries;
-import skycube.cube.ViewDemand;
-import skycube.cube.View;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -13,16 +7,22 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.site.CommittedRecords;
 import skycube.site.PaneCopySource;
 
@@ -50,9 +50,9 @@ final class ViewPaneManager {
     private final LongSupplier elapsedMillis;
     private volatile long diskShortUntil = Long.MIN_VALUE;
     /** By the view's id, the windows of the one-time questions. */
-private volatile Map<Long, List<WindowSeries>> questions = Map.of();
+    private volatile Map<Long, List<WindowSeries>> questions = Map.of();
 
-private volatile BooleanSupplier storesBounds = () -> false;
+    private volatile BooleanSupplier storesBounds = () -> false;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
     private final List<Object> sliceLocks =
@@ -85,10 +85,14 @@ private volatile BooleanSupplier storesBounds = () -> false;
     }
 
     void demand(List<ViewDemand> demands, Function<View, SiteSpecializedView> binder) {
-questions = demands.stream().filter(ViewDemand::isOneTime).collect(Collectors.groupingBy(demand -> binder.apply(demand.view()).id(), Collectors.mapping(ViewDemand::windows, Collectors.toList())));
-}
+        questions = demands.stream()
+                .filter(ViewDemand::isOneTime)
+                .collect(Collectors.groupingBy(
+                        demand -> binder.apply(demand.view()).id(),
+                        Collectors.mapping(ViewDemand::windows, Collectors.toList())));
+    }
 
-PaneFileSet files() {
+    PaneFileSet files() {
         return panes;
     }
 
@@ -131,7 +135,8 @@ PaneFileSet files() {
         synchronized (lockOf(slice)) {
             if (!unstored(Stream.of(asker), span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
-                boolean isForAll = elapsedMillis.getAsLong() >= diskShortUntil && !isAskedOnce(asker, slice); Set<Long> reading = isForAll ? Set.of() : readers.get();
+                boolean isForAll = elapsedMillis.getAsLong() >= diskShortUntil && !isAskedOnce(asker, slice);
+                Set<Long> reading = isForAll ? Set.of() : readers.get();
                 Stream<SiteSpecializedView> others = lacking(kept.get().distinct(), span).stream()
                         .filter(view -> isForAll || reading.contains(view.id()))
                         .filter(view -> sparesNone || !isInLongerPane(view, slice, snapshot));
@@ -297,10 +302,11 @@ PaneFileSet files() {
     }
 
     private boolean isAskedOnce(SiteSpecializedView view, long slice) {
-return questions.getOrDefault(view.id(), List.of()).stream().anyMatch(windows -> windows.window(windows.first()).contains(slice));
-}
+        return questions.getOrDefault(view.id(), List.of()).stream()
+                .anyMatch(windows -> windows.window(windows.first()).contains(slice));
+    }
 
-private boolean isInLongerPane(SiteSpecializedView view, long slice, LiveTotalsSnapshot snapshot) {
+    private boolean isInLongerPane(SiteSpecializedView view, long slice, LiveTotalsSnapshot snapshot) {
         return Stream.of(PaneLength.MINUTE, PaneLength.HOUR)
                 .anyMatch(
                         grain -> shelf(view, snapshot).find(grain.around(slice)).isPresent());

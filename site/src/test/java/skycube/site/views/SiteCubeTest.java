@@ -169,22 +169,25 @@ class SiteCubeTest {
     }
 
     @Test
-void aOneTimeQuestionComputesNoPanesForTheStandingQueriesWhichStillShareOneScan() {
-rig.fillSlices(12, draws);
-var windows = new WindowSeries(60_000, 60_000, FIRST_MINUTE.start());
-View byPath = Draws.speedBy(Filter.all(), "path");
-rig.cube.keepFor(List.of(new ViewDemand(byPath, windows, 5_000, true, 0, true).asOneTime(),
-new ViewDemand(BY_DOMAIN, windows, 5_000, true, 0, true), new ViewDemand(BY_STATUS, windows, 5_000, true, 0, true)));
+    void aOneTimeQuestionComputesNoPanesForTheStandingQueriesWhichStillShareOneScan() {
+        rig.fillSlices(12, draws);
+        var windows = new WindowSeries(60_000, 60_000, FIRST_MINUTE.start());
+        View byPath = Draws.speedBy(Filter.all(), "path");
+        rig.cube.keepFor(List.of(
+                new ViewDemand(byPath, windows, 5_000, true, 0, true).asOneTime(),
+                new ViewDemand(BY_DOMAIN, windows, 5_000, true, 0, true),
+                new ViewDemand(BY_STATUS, windows, 5_000, true, 0, true)));
 
-rig.assertLoads(byPath, FIRST_MINUTE);
-assertThat(rig.scannedSlices()).isEqualTo(12);
+        rig.assertLoads(byPath, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isEqualTo(12);
 
-rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
-rig.assertLoads(BY_STATUS, FIRST_MINUTE);
-assertThat(rig.scannedSlices()).isEqualTo(24);
-}
+        rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
+        rig.assertLoads(BY_STATUS, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isEqualTo(24);
+    }
 
-@Test void aCancelledLoadDoesNoWork() {
+    @Test
+    void aCancelledLoadDoesNoWork() {
         rig.fillSlices(12, draws);
         rig.cube.cut();
         rig.cube.load(BY_DOMAIN, FIRST_MINUTE).cancel(false);
