@@ -272,6 +272,9 @@ final class FrameScheduler implements FrameSource {
     @Override
     public Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
         timer.beginFrame();
+        if (!due.isEmpty() && timer.takeIsCutOld()) {
+            renewCut(now);
+        }
         boolean resumes = !due.isEmpty();
         if (!resumes && !ranOutOfTime && isCutWanted(now)) {
             takeCut(now);
@@ -366,6 +369,17 @@ final class FrameScheduler implements FrameSource {
         cut = parts.cube().cut();
         cutAt = now.elapsed();
         channels.onCut(cut, now);
+    }
+
+    /**
+     * Otherwise the last views of a slow round would be two rounds stale. A flood's increments are left to the cube, which bounds them.
+     */
+    private void renewCut(Now now) {
+        if (due.stream().mapToLong(ViewReporter::pendingBytes).sum() <= parts.memoryBytes() / 8
+                && !siblings.areSplitBy(due)) {
+            takeCut(now);
+            due.removeIf(channel -> !channel.isInCut());
+        }
     }
 
     private void beginRound(long bytesPerSecond, Now now) {

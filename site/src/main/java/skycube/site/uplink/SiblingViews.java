@@ -1,12 +1,15 @@
 package skycube.site.uplink;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.ViewDemand;
@@ -37,6 +40,15 @@ final class SiblingViews {
             all.stream().filter(joins).forEach(view -> reported.addAll(queriesOf(view)));
         }
         return all.stream().filter(joins);
+    }
+
+    /** Whether some query has views both among those and outside them. */
+    boolean areSplitBy(Collection<ViewReporter> some) {
+        Set<Long> ids = some.stream().map(ViewReporter::id).collect(Collectors.toSet());
+        Set<Long> queries =
+                some.stream().flatMap(view -> queriesOf(view).stream()).collect(Collectors.toSet());
+        return queriesByView.entrySet().stream()
+                .anyMatch(view -> !ids.contains(view.getKey()) && !Collections.disjoint(queries, view.getValue()));
     }
 
     private List<Long> queriesOf(ViewReporter view) {

@@ -134,6 +134,10 @@ final class ViewReporter {
         windows.onSteer(steer);
     }
 
+    long pendingBytes() {
+        return pendingIncrements().mapToLong(PartialTotals::memoryBytes).sum();
+    }
+
     boolean isWatched() {
         return cadence.isWatched();
     }

@@ -42,6 +42,9 @@ final class WorkTimer {
 
     private double millisPerCell;
 
+    /** What the round had taken when it last had a cut. */
+    private long roundMillisAtCut;
+
     /** @param clock elapsed milliseconds */
     WorkTimer(LongSupplier clock) {
         this.clock = clock;
@@ -56,6 +59,7 @@ final class WorkTimer {
     void beginRound(long cutAgeMillis) {
         lateRounds = roundMillis >= LATE_MILLIS ? lateRounds + 1 : 0;
         roundMillis = Math.min(cutAgeMillis, ROUND_MILLIS);
+        roundMillisAtCut = roundMillis;
         longRoundMillis -= longRoundMillis / 4;
     }
 
@@ -68,6 +72,13 @@ final class WorkTimer {
     /** How long the next round may have to wait for this one, and for the top-ups between them. */
     long millisBetweenRounds() {
         return 2 * longRoundMillis;
+    }
+
+    /** True once each time that the round has worked so long on one cut that the views which remain should have a newer one. */
+    boolean takeIsCutOld() {
+        boolean isOld = roundMillis - roundMillisAtCut >= MERGE_MILLIS;
+        roundMillisAtCut = isOld ? roundMillis : roundMillisAtCut;
+        return isOld;
     }
 
     long frameMillis() {

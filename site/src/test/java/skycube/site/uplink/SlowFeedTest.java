@@ -21,7 +21,6 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
-import skycube.testing.KnownBug;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
@@ -59,7 +58,6 @@ final class SlowFeedTest {
 
     /** A cold leader with a seventh of a core has taken nearly this long for each view's report, however small. */
     @Test
-    @KnownBug(value = "a slow round of reports does not slow the receipts", failsWith = "the stalest view")
     void fourHundredViewsStayFreshAtALeaderThatIsStarvedOfCpu() {
         millisPerReport = 20;
         var demands = new TreeMap<Long, List<ViewDemand>>();
