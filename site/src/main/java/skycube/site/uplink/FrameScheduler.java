@@ -109,6 +109,7 @@ final class FrameScheduler implements FrameSource {
     private long tailBytes;
     private long creditBytes = Long.MAX_VALUE;
     private long hubWaitMillis;
+    private boolean areHubsLate;
 
     private boolean hasLoadedAhead;
 
@@ -244,7 +245,8 @@ final class FrameScheduler implements FrameSource {
     public void heed(FrameCredit credit) {
         creditBytes = credit.bytesLeft();
         hubWaitMillis = credit.waitMillis();
-        if (credit.mostBacklogBytes() < Long.MAX_VALUE) {
+        areHubsLate = credit.mostBacklogBytes() < Long.MAX_VALUE;
+        if (areHubsLate) {
             errands().stream()
                     .filter(errand -> errand.bytes() > Math.max(MAKING_WAY_BYTES, credit.mostBacklogBytes()))
                     .forEach(errand -> errand.outbox().onFull());
@@ -292,7 +294,9 @@ final class FrameScheduler implements FrameSource {
         }
         answerQuestions(draft, maxBytes, now);
         if (resumes && isFirstRound && !due.element().isWatched() && !wereRefreshesCrowdedOut) {
-            // What the watched views have left over takes turns with the refreshes that nobody waits for.
+            // What the watched views have left over takes turns with refreshes that need no credit, so it needs none
+            // either.
+            creditBytes = areHubsLate ? creditBytes : Math.max(creditBytes, maxBytes);
             topUp(owed, draft, maxBytes, false, now);
         } else if (resumes && !ranOutOfTime && !wereRefreshesCrowdedOut) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the

@@ -333,11 +333,7 @@ final class ViewReporter {
                 .filter(outbox ->
                         outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox))
                 .count();
-        return WindowOutbox.memoryBytesOf(outboxes)
-                + growing
-                        * pendingIncrements()
-                                .mapToLong(PartialTotals::memoryBytes)
-                                .sum();
+        return WindowOutbox.memoryBytesOf(outboxes) + growing * pendingBytes();
     }
 
     private long report(
