@@ -1,12 +1,12 @@
 package skycube.site.uplink;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -82,7 +82,7 @@ final class FrameScheduler implements FrameSource {
 
     private final WorkTimer timer;
     private final ViewReporterSet channels = new ViewReporterSet();
-    private final Deque<ViewReporter> due = new ArrayDeque<>();
+    private final SequencedSet<ViewReporter> due = new LinkedHashSet<>();
     private final List<Early> earlyOrders = new ArrayList<>();
     private final WindowLoadAdmission admission;
     private final TailRateLimit pace = new TailRateLimit();
@@ -289,11 +289,9 @@ final class FrameScheduler implements FrameSource {
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         var draft = new FrameDraft(encoder, timer, number, maxBytes, bytesPerSecond);
         List<FirstReport> owed = firstReportsOf(channels.active().stream());
-        if (!wereRefreshesCrowdedOut) {
-            owed.stream().filter(FirstReport::isCheap).forEach(report -> send(report, draft, maxBytes, now));
-        }
+        sendCheap(owed, draft, maxBytes, now);
         answerQuestions(draft, maxBytes, now);
-        if (resumes && isFirstRound && !due.element().isWatched() && !wereRefreshesCrowdedOut) {
+        if (resumes && isFirstRound && !due.getFirst().isWatched() && !wereRefreshesCrowdedOut) {
             // What the watched views have left over takes turns with refreshes that need no credit, so it needs none
             // either.
             creditBytes = areHubsLate ? creditBytes : Math.max(creditBytes, maxBytes);
@@ -342,10 +340,10 @@ final class FrameScheduler implements FrameSource {
         boolean hasRefreshed = false;
         while (!due.isEmpty()
                 && draft.room() > 0
-                && (!hasRefreshed || due.element().wantedBytes() < draft.room())) {
+                && (!hasRefreshed || due.getFirst().wantedBytes() < draft.room())) {
             hasRefreshed = true;
             long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
-            ViewReporter channel = due.remove();
+            ViewReporter channel = due.removeFirst();
             channel.onHubWait(hubWaitMillis);
             channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
             channels.onRefreshed(channel, now);
@@ -394,10 +392,12 @@ final class FrameScheduler implements FrameSource {
         }
         parts.outboxes().enforce(channels.mayHoldMuch());
         // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
+        // Where rounds are late, the stalest views cannot afford that.
         List<Refresh> round = siblings.joining(
                         channels.all(), channel -> channel.isDueWithin(timer.millisBetweenRounds(), now), now)
                 .map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
-                .sorted(Comparator.comparingInt(Refresh::magnitude))
+                .sorted(Comparator.comparingInt(Refresh::magnitude)
+                        .thenComparingLong(refresh -> timer.areRoundsLate() ? refresh.channel.reportedCutAt() : 0))
                 .toList();
         round.forEach(refresh -> due.add(refresh.channel));
         putWatchedFirst();
@@ -431,6 +431,19 @@ final class FrameScheduler implements FrameSource {
         return some.flatMap(channel -> channel.firstReport(cut.sealedBefore()).stream())
                 .sorted(Comparator.comparingInt(FirstReport::magnitude))
                 .toList();
+    }
+
+    /** A view whose refresh is due would be reported twice, so that refresh goes first instead, unless a seal is owed. */
+    private void sendCheap(List<FirstReport> owed, FrameDraft draft, long maxBytes, Now now) {
+        var toRefresh = new ArrayList<ViewReporter>();
+        for (FirstReport report : owed) {
+            if (report.isCheap() && report.sealed().isEmpty() && due.contains(report.channel())) {
+                toRefresh.add(report.channel());
+            } else if (report.isCheap() && !wereRefreshesCrowdedOut) {
+                send(report, draft, maxBytes, now);
+            }
+        }
+        toRefresh.reversed().forEach(due::addFirst);
     }
 
     /** What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it. */

@@ -180,6 +180,10 @@ final class ReportSchedule {
         bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
     }
 
+    long cutAt() {
+        return cutAt;
+    }
+
     boolean isWatched() {
         return pace == ReportPace.AT_REFRESH;
     }

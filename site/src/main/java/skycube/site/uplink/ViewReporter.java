@@ -138,6 +138,10 @@ final class ViewReporter {
         return pendingIncrements().mapToLong(PartialTotals::memoryBytes).sum();
     }
 
+    long reportedCutAt() {
+        return cadence.cutAt();
+    }
+
     boolean isWatched() {
         return cadence.isWatched();
     }

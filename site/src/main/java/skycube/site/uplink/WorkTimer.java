@@ -98,6 +98,11 @@ final class WorkTimer {
         return roundMillis >= LATE_MILLIS && (lateRounds + 1) % LATE_ROUNDS_PER_TURN != 0;
     }
 
+    /** Whether the round before this one was late. */
+    boolean areRoundsLate() {
+        return lateRounds > 0;
+    }
+
     boolean hasMergeTime() {
         return roundMillis + frameMillis() < MERGE_MILLIS;
     }
