@@ -31,6 +31,9 @@ hold a page that the other has ended. Asking the ledger for each row's sites has
 | a count in the site's log | The checkpoint's format would change, for a figure that need not be exact |
 | **each node counts what it hears, and the leader reports a rate** | Chosen. About 12 bytes from a site every 20 s, to the hubs in turn, and about 20 more between the hubs |
 
+Seeds in which a site died 10 to 26 s after its start showed that its first report could say 0, from before its producers had connected. It was then tolerated with half of the records.
+A node now counts for 20 s before it reports, and reports at once when its rate has risen by a quarter.
+
 A node that has restarted has counted less than an hour. The hub then lets its earlier rate stand for the rest of the hour.
 
 Comparing an absent site's last rate with the others' present rates is wrong by day and night: a site that left at night would shrink to nothing by noon, and be
@@ -41,11 +44,15 @@ as it treats a hub that is behind.
 
 ## Dead producers
 
-An answer has only a count of silent producers for each site. An alert keeps the count that was known before its first true answer, and lowers it whenever a later window shows fewer.
-A window with more than that resolves nothing.
+An answer has only a count of silent producers for each site, so something must say when they last sent.
 
-The count in the first true answer itself will not do. A site that returns from an outage reports a producer's last errors and its silence together.
-Nor will the previous window's: with windows of an hour, a producer that died at five past would hold an incident that began at twenty to.
+**First try:** each alert stored the count that its rule had seen before the first true answer, and a window with more resolved nothing. It passed the outside script.
+A seed with a dead producer then left a page standing after a clean window. The rule had begun while the producer's site was away, and so first saw the count together with the
+site's backlog. Trusting that first count is no cure, since a producer's last errors and its silence come together in just the same way.
+
+**Chosen:** the site says it. Its marks already show since when its seals have passed over that many producers, and it adds that time to its rate. A marked window ends an alert if
+that time is before the alert's first window. The hub's rules keep no state for it, so both hubs decide alike, also after a restart.
+The price is a window's length: with windows of an hour, a producer that died at five past holds an incident that began at twenty to.
 
 ## The dashboard
 

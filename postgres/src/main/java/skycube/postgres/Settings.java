@@ -34,7 +34,7 @@ final class Settings {
 
     private static final String ON = "on|true|yes|1";
     private static final String ANY = ".{0,200}";
-    private static final String SHARE = "0|0?\\.\\d{1,20}|\\d(\\.\\d{1,20})?e-0?[1-9]\\d?";
+    private static final String SHARE = "0|0?\\.\\d{1,20}|\\d(\\.\\d{1,20})?e-0?[1-9]\\d{0,2}";
     private static final String DURATION = "(\\d{1,9}) ?(ms|s|min|m|h|)";
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.]+)=(\\S*)");
 

@@ -5,6 +5,7 @@ import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
+import skycube.wire.OverdueProducers;
 
 /**
  * The site's silent producers: those that hold a lease and have not said lately how far they have sent. Immutable.
@@ -32,6 +33,23 @@ public record SilentProducers(int present, List<Mark> marks) {
             most = marks.get(i).span.start() < span.end() ? Math.max(most, marks.get(i).producers) : most;
         }
         return most;
+    }
+
+    /** Those that the seal of that time has passed over. A producer's marks begin with the slice in which it stopped, less the site's lateness. */
+    public OverdueProducers overdueAt(long sealedBefore, long latenessMillis) {
+        int count = markOf(new Span(sealedBefore - Span.SLICE_MILLIS, sealedBefore));
+        long from = sealedBefore;
+        for (Mark mark : marks.reversed()) {
+            if (mark.span.start() < from) {
+                if (mark.span.end() < from || mark.producers < count) {
+                    break;
+                }
+                from = mark.span.start();
+            }
+        }
+        return count == 0
+                ? OverdueProducers.NONE
+                : new OverdueProducers(count, from + Span.SLICE_MILLIS + latenessMillis);
     }
 
     public SilentProducers withPresent(int producers) {

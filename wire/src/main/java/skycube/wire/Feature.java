@@ -24,9 +24,6 @@ public enum Feature {
     /** Sites tell the hubs how many records they save, by {@link FlowMessage.RecordRate}. The hubs store that, and tell each other. */
     SITE_RATES(10),
 
-    /** A stored alert says how many of each site's producers had fallen silent before it began. */
-    STORED_SILENT_PRODUCERS(10),
-
     /** A hub stores the cells of the sites' reports by their chains' numbers, in less than half the bytes. */
     PACKED_WINDOW_ENTRIES(10),
 

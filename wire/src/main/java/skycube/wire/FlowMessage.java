@@ -15,16 +15,22 @@ public sealed interface FlowMessage extends Message {
      * A site's records over the span that ends at {@code through}, and is at most an hour long.
      *
      * @param millis the span's length. It is shorter while the node that counts has not run for an hour
+     * @param overdue the producers whose records its last slice lacks
      */
-    record RecordRate(long through, long millis, long recordsPerHour) implements FlowMessage {
+    record RecordRate(long through, long millis, long recordsPerHour, OverdueProducers overdue) implements FlowMessage {
         public static final long HOUR_MILLIS = 3_600_000;
 
         void write(ByteWriter out) {
-            out.varint(through / 1_000).varint(millis / 1_000).varint(recordsPerHour);
+            overdue.write(out.varint(through / 1_000).varint(millis / 1_000).varint(recordsPerHour));
+        }
+
+        public RecordRate with(OverdueProducers lacking) {
+            return new RecordRate(through, millis, recordsPerHour, lacking);
         }
 
         static RecordRate read(ByteReader in) {
-            var rate = new RecordRate(1_000 * in.varint(), 1_000L * in.below(3_601), in.varint());
+            var rate = new RecordRate(
+                    1_000 * in.varint(), 1_000L * in.below(3_601), in.varint(), OverdueProducers.read(in));
             if (rate.through < 0 || rate.recordsPerHour < 0) {
                 throw new CorruptException("a rate of records is negative");
             }

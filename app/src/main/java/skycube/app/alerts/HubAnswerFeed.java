@@ -17,6 +17,7 @@ import skycube.outer.cut.RowLocations;
 import skycube.outer.hub.CompiledQuery;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.Fleet;
+import skycube.wire.OverdueProducers;
 import skycube.wire.QueryDefinition;
 
 /** Gives alerts the same answers that a stream gets. */
@@ -104,6 +105,11 @@ public record HubAnswerFeed(
     @Override
     public Fleet fleet() {
         return hub.fleet();
+    }
+
+    @Override
+    public Map<String, OverdueProducers> overdueProducers() {
+        return hub.overdueProducers();
     }
 
     @Override

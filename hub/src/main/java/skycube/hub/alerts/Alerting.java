@@ -140,7 +140,7 @@ public final class Alerting {
     private void readStatus(HubStatus status, long time, Now now) {
         parts.outbox().onServing(time, returnDetector.onStatus(status, time, now), now);
         parts.outbox().setReach(HubReach.of(status, now));
-        var fleet = FleetFacts.of(feed.fleet(), status, feed.shares(), time);
+        var fleet = FleetFacts.of(feed, status, time);
         view = new RuleEvaluationContext(
                 time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), fleet, false, false);
         feed.setPresentSince(returnDetector.presentSince());

@@ -14,6 +14,7 @@ import skycube.cube.Column;
 import skycube.hub.model.Answer;
 import skycube.sql.Row;
 import skycube.wire.FleetSite;
+import skycube.wire.OverdueProducers;
 
 /**
  * Checks which sites one answer covers, on behalf of a rule's alerts. Rows that can have the same sites share one {@link RowCoverage}, which is made
@@ -57,6 +58,10 @@ final class AnswerCoverageCheck {
         return isSettled;
     }
 
+    boolean lacksAllSites() {
+        return answer.sites().stream().allMatch(site -> missing.contains(site.site()));
+    }
+
     /** Whether a row can be there just because records are missing. Each window begins without any, and a share such as ok / greatest(count(*), 1) is 0 then. */
     boolean needsCompleteWindow() {
         return rule.shape().hasUpperLimit()
@@ -87,6 +92,16 @@ final class AnswerCoverageCheck {
                 .filter(site -> site.complete() || mayHaveDelivered(site.site()))
                 .map(Answer.Coverage::site)
                 .collect(Collectors.toSet());
+    }
+
+    OverdueProducers overdueAt(String site) {
+        return hub.fleet().overdue().getOrDefault(site, OverdueProducers.NONE);
+    }
+
+    /** Whether the site holds its seals back for a producer. */
+    boolean isWaitingForProducer(Answer.Coverage site) {
+        return !site.complete()
+                && site.silentProducers() > overdueAt(site.site()).count();
     }
 
     /** Whether the rule may do without those sites, in a row that can have all the others too. */

@@ -11,6 +11,7 @@ import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.SiteShares;
 import skycube.wire.Fleet;
+import skycube.wire.OverdueProducers;
 import skycube.wire.QueryDefinition;
 
 /** All that alerts need of a hub. Only the hub's thread calls it. */
@@ -50,6 +51,9 @@ public interface AnswerFeed {
     Fleet fleet();
 
     SiteShares shares();
+
+    /** By site, as far as each has said. */
+    Map<String, OverdueProducers> overdueProducers();
 
     /** The time that the cluster agrees on. */
     long time(Now now);

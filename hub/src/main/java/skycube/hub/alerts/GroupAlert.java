@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -32,7 +33,7 @@ final class GroupAlert {
     /** The newest window that has surely had the row, and the sites that it was true for then. */
     private long lastTrueIn = NONE;
 
-    private AlertHolders holders = AlertHolders.NONE;
+    private Set<String> holders = Set.of();
     /** The last window of the newest run that has outlasted the wait. It is set while the alert fires. */
     private long firedIn = NONE;
 
@@ -56,7 +57,7 @@ final class GroupAlert {
 
     GroupAlert(Rule rule, StoredRuleState.Entry stored) {
         this(rule, stored.group(), stored.since());
-        holders = stored.holders();
+        holders = stored.sites();
         values = stored.values();
         lastTrueIn = stored.lastTrueIn();
         listedIn = lastTrueIn;
@@ -101,10 +102,10 @@ final class GroupAlert {
     /** Whether that site keeps it firing, although the newest ended window up to that one has not had its row. */
     boolean isHeldBy(String site, AnswerCoverageCheck window) {
         long ended = window.end() - (window.hasEnded() ? 0 : rule.windows().slide());
-        return isFiring() && lastTrueIn < ended && holders.sites().contains(site);
+        return isFiring() && lastTrueIn < ended && holders.contains(site);
     }
 
-    void onListed(Sighting row, RowCoverage sites, SilentProducerHistory silence, long time) {
+    void onListed(Sighting row, RowCoverage sites, long time) {
         AnswerCoverageCheck window = sites.window();
         if (!isShown()) {
             since = time;
@@ -122,18 +123,16 @@ final class GroupAlert {
         runs.onTrue(window.end(), time);
         missedUpTo = window.isMissed() ? Math.max(missedUpTo, window.end()) : missedUpTo;
         if (window.end() >= lastTrueIn) {
-            holders = sites.holdersAfter(needsProof() ? holders : AlertHolders.NONE, silence);
+            holders = sites.holdersAfter(needsProof() ? holders : Set.of());
             lastTrueIn = window.end();
             awaitsNewWindow = window.isMissed();
         }
-        holders = window.end() > endedIn ? sites.withoutReturnedProducers(holders) : holders;
         clearedIn = window.end() == clearedIn ? NONE : clearedIn;
     }
 
     void onUnlisted(RowCoverage sites, long time) {
         AnswerCoverageCheck window = sites.window();
         if (window.end() >= lastTrueIn) {
-            holders = sites.withoutReturnedProducers(holders);
             noteMissing(sites);
         }
         if (window.hidesRows()) {
@@ -142,7 +141,7 @@ final class GroupAlert {
             runs.onAbsent(window.end(), time);
         }
         if (needsProof()) {
-            clearedIn = sites.provesAbsenceFor(holders) ? Math.max(clearedIn, window.end()) : clearedIn;
+            clearedIn = sites.provesAbsenceAt(holders, trueFrom()) ? Math.max(clearedIn, window.end()) : clearedIn;
         } else if (window.end() == listedIn || (window.end() > listedIn && window.isSettled())) {
             listedIn = NONE;
         }
@@ -202,11 +201,19 @@ final class GroupAlert {
             annotations = new TreeMap<>(values);
             annotations.putAll(rule.settings().annotations());
         }
-        return new Alert(labels, state, annotations, since, isFiring() ? firedIn : lastTrueIn, holders.sites());
+        return new Alert(labels, state, annotations, since, isFiring() ? firedIn : lastTrueIn, holders);
     }
 
     StoredRuleState.Entry toStored(List<String> group) {
         return new StoredRuleState.Entry(group, holders, since, lastTrueIn, isFiring(), values);
+    }
+
+    /** The start of the first window that has had the row, since the alert began or in its newest run. */
+    private long trueFrom() {
+        long slide = rule.windows().slide();
+        long first = lastTrueIn - Math.max(0, lastTrueIn - since) / slide * slide;
+        return Math.min(first, runs.around(lastTrueIn) instanceof Run run ? run.first() : first)
+                - rule.windows().length();
     }
 
     private void noteMissing(RowCoverage sites) {

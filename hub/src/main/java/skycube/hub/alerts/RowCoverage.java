@@ -1,14 +1,12 @@
 package skycube.hub.alerts;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.hub.model.Answer;
@@ -20,9 +18,12 @@ import skycube.hub.model.Answer;
 final class RowCoverage {
     private final AnswerCoverageCheck window;
     private final Map<String, Answer.Coverage> covered = new LinkedHashMap<>();
+    /** Those that have sealed the window without a silent producer's records. */
+    private final List<Answer.Coverage> markedSites = new ArrayList<>(0);
+
     private final List<String> missing = new ArrayList<>(0);
-    private final Map<AlertHolders, AlertHolders> afterTrue = new IdentityHashMap<>(1);
-    private final Map<AlertHolders, Boolean> cleared = new IdentityHashMap<>(1);
+    private final Map<Set<String>, Set<String>> widened = new IdentityHashMap<>(1);
+    private final Map<Set<String>, Boolean> cleared = new IdentityHashMap<>(1);
     private @Nullable Boolean toleratesMissing;
     private @Nullable Boolean isComplete;
 
@@ -32,6 +33,9 @@ final class RowCoverage {
 
     void add(Answer.Coverage site) {
         covered.put(site.site(), site);
+        if (site.complete() && site.silentProducers() > 0) {
+            markedSites.add(site);
+        }
     }
 
     void addMissing(String site) {
@@ -57,60 +61,43 @@ final class RowCoverage {
     }
 
     /** The sites that keep the window from becoming {@linkplain #isComplete complete} for longer than a moment. */
-    Stream<String> awaited(SilentProducerHistory silence) {
+    Stream<String> awaited() {
         return Stream.concat(
                 toleratesMissing() ? Stream.empty() : missing.stream(),
                 covered.values().stream()
-                        .filter(site -> silence.isWaiting(site) && !missing.contains(site.site()))
+                        .filter(site -> window.isWaitingForProducer(site) && !missing.contains(site.site()))
                         .map(Answer.Coverage::site));
     }
 
-    /** Those that hold an alert once this answer has its row. A site that held it before does so while it is missing, since it may be failing still. */
-    AlertHolders holdersAfter(AlertHolders earlier, SilentProducerHistory silence) {
-        return afterTrue.computeIfAbsent(earlier, _ -> {
-            var sites = new HashSet<String>();
-            covered.keySet().stream().filter(window::mayHaveDelivered).forEach(sites::add);
-            missing.stream().filter(earlier.sites()::contains).forEach(sites::add);
-            var silent = new HashMap<String, Integer>();
-            for (String name : sites) {
-                int count = earlier.sites().contains(name)
-                        ? earlier.silentAt(name)
-                        : silence.knownBefore(Objects.requireNonNull(covered.get(name)), window.end());
-                if (count > 0) {
-                    silent.put(name, count);
-                }
-            }
-            var holders = new AlertHolders(Set.copyOf(sites), Map.copyOf(silent));
-            return afterTrue.values().stream().filter(holders::equals).findAny().orElse(holders);
+    /** The sites that hold an alert once this answer has its row. One that held it before does so while it is missing, since it may be failing still. */
+    Set<String> holdersAfter(Set<String> earlier) {
+        return widened.computeIfAbsent(earlier, _ -> {
+            Set<String> holders = Stream.concat(
+                            covered.keySet().stream().filter(window::mayHaveDelivered),
+                            missing.stream().filter(earlier::contains))
+                    .collect(Collectors.toUnmodifiableSet());
+            return widened.values().stream().filter(holders::equals).findAny().orElse(holders);
         });
     }
 
-    /** A producer that is not silent in this window may have sent while the alert was true. */
-    AlertHolders withoutReturnedProducers(AlertHolders holders) {
-        if (holders.silentBefore().isEmpty()) {
-            return holders;
-        }
-        var silent = new HashMap<>(holders.silentBefore());
-        silent.replaceAll((name, count) -> covered.get(name) instanceof Answer.Coverage site && !missing.contains(name)
-                ? Math.min(count, site.silentProducers())
-                : count);
-        return silent.equals(holders.silentBefore()) ? holders : new AlertHolders(holders.sites(), silent);
-    }
-
-    /** Whether a row that is not listed is surely absent from all that those sites will ever have for this window, as far as the rule needs them. */
-    boolean provesAbsenceFor(AlertHolders holders) {
+    /**
+     * Whether a row that is not listed is surely absent from all that those sites will ever have for this window, as far as the rule needs them.
+     *
+     * @param trueFrom the start of the alert's first window. A producer that has sent nothing since is not waited for
+     */
+    boolean provesAbsenceAt(Set<String> holders, long trueFrom) {
         return window.hasEnded()
                 && !window.hidesRows()
-                && cleared.computeIfAbsent(
-                        holders, _ -> holders.sites().stream().allMatch(site -> hasSpoken(site, holders)));
+                && cleared.computeIfAbsent(holders, _ -> holders.stream().allMatch(this::hasSpoken))
+                && markedSites.stream()
+                        .filter(site -> holders.contains(site.site()))
+                        .allMatch(site -> window.overdueAt(site.site()).explain(site.silentProducers(), trueFrom));
     }
 
-    private boolean hasSpoken(String name, AlertHolders holders) {
-        if (missing.contains(name)) {
-            return toleratesMissing();
-        }
-        return !(covered.get(name) instanceof Answer.Coverage site)
-                || (site.complete() && site.silentProducers() <= holders.silentAt(name));
+    private boolean hasSpoken(String name) {
+        return missing.contains(name)
+                ? toleratesMissing()
+                : !(covered.get(name) instanceof Answer.Coverage site) || site.complete();
     }
 
     private boolean toleratesMissing() {

@@ -273,9 +273,7 @@ final class RuleRunner {
         } else {
             // What holds an alert is on disk before anybody hears of it, so no crash lets an older window resolve it.
             savedFingerprint = stored.fingerprint();
-            parts.store()
-                    .saveRule(
-                            owner, stored.toBytes(hub.fleet().storesSilence()), parts.outbox(), () -> publish(current));
+            parts.store().saveRule(owner, stored.toBytes(), parts.outbox(), () -> publish(current));
         }
     }
 

@@ -23,7 +23,6 @@ final class RuleState {
     /** By the end of each window since the newest that is settled, how many of its true rows have no alert. */
     private final TreeMap<Long, Integer> leftOut = new TreeMap<>();
 
-    private final SilentProducerHistory silence = new SilentProducerHistory();
     private final ResolvedGroups resolved;
     /** The end of the newest window that it has been given, and the sites that this one waits for. */
     private long newestWindow = Long.MIN_VALUE;
@@ -65,11 +64,10 @@ final class RuleState {
                 && (answer.isFinal() || coverageCheck.ofAllRows().stream().anyMatch(RowCoverage::isComplete))) {
             judgeRows(answer, coverageCheck, group -> coverageCheck.of(group).isComplete(), hub, room);
         }
-        silence.add(answer);
         if (coverageCheck.end() >= newestWindow) {
             newestWindow = coverageCheck.end();
-            boolean mayWait =
-                    !answer.missing().isEmpty() || answer.sites().stream().anyMatch(silence::isWaiting);
+            boolean mayWait = !answer.missing().isEmpty()
+                    || answer.sites().stream().anyMatch(coverageCheck::isWaitingForProducer);
             waitingFor = mayWait ? awaitedSites(coverageCheck) : List.of();
         }
     }
@@ -83,18 +81,17 @@ final class RuleState {
         return waitingFor;
     }
 
-    /** A rule that is judged at once waits only for the sites that hold its firing alerts. */
+    /** A rule that is judged at once waits only for the sites that hold its firing alerts, as long as it has any site. */
     private List<String> awaitedSites(AnswerCoverageCheck window) {
         var sites = new TreeSet<String>();
-        if (rule.shape().hasUpperLimit()) {
-            window.ofAllRows().forEach(row -> row.awaited(silence).forEach(sites::add));
+        if (rule.shape().hasUpperLimit() || window.lacksAllSites()) {
+            window.ofAllRows().forEach(row -> row.awaited().forEach(sites::add));
         } else {
             var awaited = new IdentityHashMap<RowCoverage, List<String>>();
-            alerts.forEach((group, alert) ->
-                    awaited
+            alerts.forEach(
+                    (group, alert) -> awaited
                             .computeIfAbsent(
-                                    window.of(group),
-                                    row -> row.awaited(silence).toList())
+                                    window.of(group), row -> row.awaited().toList())
                             .stream()
                             .filter(site -> alert.isHeldBy(site, window))
                             .forEach(sites::add));
@@ -167,7 +164,7 @@ final class RuleState {
             alert.onUnlisted(coverageCheck.of(group), hub.time());
         } else if (alert.isContinuedBy(coverageCheck.end()) || resolved.mayRaise(group, coverageCheck.end())) {
             // This alert may follow a resolved one, which an older window must not revive through it.
-            alert.onListed(row, coverageCheck.of(group), silence, hub.time());
+            alert.onListed(row, coverageCheck.of(group), hub.time());
         }
         alert.settle(coverageCheck, hub.time(), window -> resolved.add(group, window));
         return alert.isWorthKeeping();
@@ -192,7 +189,7 @@ final class RuleState {
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
                 var alert = new GroupAlert(rule, newcomer.getKey(), hub.time());
-                alert.onListed(newcomer.getValue(), coverageCheck.of(newcomer.getKey()), silence, hub.time());
+                alert.onListed(newcomer.getValue(), coverageCheck.of(newcomer.getKey()), hub.time());
                 alerts.putIfAbsent(newcomer.getKey(), alert);
             } else {
                 refused++;

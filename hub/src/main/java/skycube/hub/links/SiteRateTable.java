@@ -19,6 +19,7 @@ import skycube.hub.model.StoreTable;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FlowMessage.RecordRate;
+import skycube.wire.OverdueProducers;
 import skycube.wire.PeerMessage.SiteRates;
 import skycube.wire.Session;
 
@@ -57,6 +58,12 @@ public final class SiteRateTable {
     /** Any thread may ask. */
     public SiteShares shares() {
         return shares;
+    }
+
+    /** By site, as each last said. */
+    public Map<String, OverdueProducers> overdueProducers() {
+        return bySite.entrySet().stream()
+                .collect(toMap(Map.Entry::getKey, site -> site.getValue().rate.overdue()));
     }
 
     void onReport(String site, RecordRate report, Now now) {
@@ -108,7 +115,7 @@ public final class SiteRateTable {
         long added = Math.min(report.through() - earlier.through(), report.millis());
         long kept = Math.min(earlier.millis(), RecordRate.HOUR_MILLIS - added);
         double records = (double) earlier.recordsPerHour() * kept + (double) report.recordsPerHour() * added;
-        return new RecordRate(report.through(), kept + added, Math.round(records / (kept + added)));
+        return new RecordRate(report.through(), kept + added, Math.round(records / (kept + added)), report.overdue());
     }
 
     private void put(String site, Known known) {

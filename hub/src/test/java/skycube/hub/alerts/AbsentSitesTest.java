@@ -13,6 +13,7 @@ import skycube.cube.Column;
 import skycube.cube.WindowSeries;
 import skycube.hub.model.SiteShares;
 import skycube.wire.AlertRule;
+import skycube.wire.OverdueProducers;
 
 /** The site b has a tenth of the records. In a rule by site, the column "domain" stands for the site. */
 class AbsentSitesTest {
@@ -20,6 +21,7 @@ class AbsentSitesTest {
     private static final Map<String, Long> RATES = Map.of("a", 90L, "b", 10L);
 
     private SiteShares shares = new SiteShares(Map.of("a", RATES, "b", RATES));
+    private OverdueProducers overdue = OverdueProducers.NONE;
     private RuleState state = state(false, Map.of(), 0);
 
     @Test
@@ -44,6 +46,15 @@ class AbsentSitesTest {
 
         assertThat(firing()).containsExactly("b");
         assertThat(state.waitingFor()).containsExactly("b");
+    }
+
+    @Test
+    void aRuleThatIsJudgedAtOnceWaitsOnlyOnceItHasNoSiteLeft() {
+        judge(1, window(0).missing("b"));
+        assertThat(state.waitingFor()).isEmpty();
+
+        judge(2, window(0).missing("a").missing("b"));
+        assertThat(state.waitingFor()).containsExactly("a", "b");
     }
 
     @Test
@@ -73,13 +84,12 @@ class AbsentSitesTest {
     }
 
     @Test
-    void aProducerThatWasSilentBeforeAnAlertDoesNotHoldItEvenAfterARestart() {
-        judge(1, window(0));
-        judge(12, window(0).complete("a").silentProducerAt("b"));
+    void aProducerThatLastSentBeforeAnAlertsFirstWindowDoesNotHoldItEvenAfterARestart() {
+        overdue = new OverdueProducers(1, 10_000);
         judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
         state = new RuleState(
                 state.rule(),
-                StoredRuleState.read(new ByteReader(state.toStored().toBytes(true))));
+                StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
 
         judge(32, window(2).complete("a").silentProducerAt("b"));
 
@@ -88,38 +98,31 @@ class AbsentSitesTest {
 
     @Test
     void aProducerThatFallsSilentDuringAnAlertHoldsItBesideOneThatWasSilentBefore() {
-        judge(12, window(0).complete("a").silentProducerAt("b"));
+        overdue = new OverdueProducers(1, 5_000);
         judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
         judge(23, window(2).silentProducersAt("b", 2, false).with("x"));
         judge(52, window(4).complete("a").silentProducersAt("b", 2, false));
         assertThat(state.waitingFor()).containsExactly("b");
 
         judge(62, window(5).complete("a").silentProducersAt("b", 2, true));
+        overdue = new OverdueProducers(2, 15_000);
+        judge(72, window(6).complete("a").silentProducersAt("b", 2, true));
 
         assertThat(firing()).containsExactly("x");
     }
 
     @Test
-    void soDoesOneWhoseLastRecordsComeTogetherWithItsSilence() {
-        judge(2, window(0));
-        judge(19, window(1).silentProducersAt("b", 1, false).with("x"));
-        judge(32, window(2).complete("a").silentProducerAt("b"));
-
-        assertThat(firing()).containsExactly("x");
-    }
-
-    @Test
-    void soDoesOneThatCameBackDuringTheAlertAndFellSilentAgain() {
-        judge(12, window(0).complete("a").silentProducerAt("b"));
-        judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
-        judge(23, window(2).with("x"));
-        judge(42, window(3).complete("a").silentProducerAt("b"));
+    void soDoesOneWhoseLastRecordsComeOnlyAfterAnOutage() {
+        overdue = new OverdueProducers(1, 15_000);
+        judge(90, window(2).complete("a").silentProducerAt("b").with("x"));
+        judge(90, window(1).complete("a").silentProducerAt("b").with("x"));
+        judge(92, window(8).complete("a").silentProducerAt("b"));
 
         assertThat(firing()).containsExactly("x");
     }
 
     private void judge(int second, MadeUpAnswer answer) {
-        var fleet = new FleetFacts(Map.of(), Map.of(), shares, true);
+        var fleet = new FleetFacts(Map.of(), Map.of(), shares, Map.of("b", overdue));
         state.judge(
                 answer.build(),
                 new RuleEvaluationContext(1_000L * second, 0, 0, fleet, false, false),

@@ -27,6 +27,7 @@ import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.SiteShares;
 import skycube.wire.AlertRule;
 import skycube.wire.Fleet;
+import skycube.wire.OverdueProducers;
 import skycube.wire.QueryDefinition;
 
 /** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
@@ -336,6 +337,11 @@ class AlertingTest implements AnswerFeed {
     @Override
     public Fleet fleet() {
         return MadeUpKnowledge.FLEET;
+    }
+
+    @Override
+    public Map<String, OverdueProducers> overdueProducers() {
+        return Map.of();
     }
 
     @Override

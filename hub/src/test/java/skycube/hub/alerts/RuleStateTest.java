@@ -355,7 +355,7 @@ class RuleStateTest {
         judge(23, window(1).complete("a").with("x"));
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes(true))));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
 
         judge(40, window(0).complete("a").missing("b").with("gone"));
         judge(43, window(3).complete("a").missing("b"));
@@ -381,7 +381,7 @@ class RuleStateTest {
         assertThat(numberedAlerts()).containsExactly("x FIRING", "y FIRING", "x2 FIRING", "x3 UNDECIDED");
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes(false))));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
         judge(23, window(1).asFinal().maybe("x").with("x"));
         assertThat(numberedAlerts()).containsExactly("x FIRING", "x2 FIRING");
 
@@ -446,7 +446,7 @@ class RuleStateTest {
                         1_000L * second,
                         returnedAt,
                         twinPresentSince,
-                        new FleetFacts(Map.of(), heardAt, SiteShares.UNKNOWN, true),
+                        new FleetFacts(Map.of(), heardAt, SiteShares.UNKNOWN, Map.of()),
                         false,
                         false),
                 RuleState.MAX_ALERTS);

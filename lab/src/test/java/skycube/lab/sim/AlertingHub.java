@@ -26,6 +26,7 @@ import skycube.lab.sim.world.World;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 import skycube.wire.Fleet;
+import skycube.wire.OverdueProducers;
 import skycube.wire.QueryDefinition;
 
 /** Runs the real {@link Alerting} beside a simulated hub, on its disk and its clock. It dies and pauses with the hub. */
@@ -213,6 +214,11 @@ final class AlertingHub {
         @Override
         public Fleet fleet() {
             return real.fleet();
+        }
+
+        @Override
+        public Map<String, OverdueProducers> overdueProducers() {
+            return real.overdueProducers();
         }
 
         @Override

@@ -53,12 +53,15 @@ final class RowAlertJudge implements AlertingHub.Witness {
 
         @Override
         public String toString() {
-            return "\n    at %s, up to %s: complete %s, missing %s, rows %s"
+            return "\n    at %s, up to %s: complete %s, missing %s, silent producers %s, rows %s"
                     .formatted(
                             VirtualTimeScheduler.format(at),
                             VirtualTimeScheduler.format(end()),
                             complete(),
                             answer.missing(),
+                            answer.sites().stream()
+                                    .map(Answer.Coverage::silentProducers)
+                                    .toList(),
                             listed);
         }
     }
@@ -193,7 +196,15 @@ final class RowAlertJudge implements AlertingHub.Witness {
                         && !offer.listed.contains(group.key)
                         && covers(group, offer, Set.of(), SLACK)
                         && !missingOf(group, offer).isEmpty());
-        if (wasOtherwise
+        // An older window that comes late pages for its incident, until the next window has ended.
+        boolean hasLatePage = !hasRow
+                && offersOf(group, 0)
+                        .anyMatch(offer -> offer.end() < newest.end()
+                                && offer.at >= newest.at - ACTS_MILLIS
+                                && offer.complete().size() >= newest.complete().size()
+                                && offer.sure.contains(group.key));
+        if (hasLatePage
+                || wasOtherwise
                 || Double.isNaN(hub.serving().orElseThrow().siteShares().of(lacking, List.copyOf(sitesOf(group))))) {
             return;
         }

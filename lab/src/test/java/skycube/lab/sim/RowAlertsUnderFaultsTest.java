@@ -19,15 +19,17 @@ import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.RowAlertJudge.Rule;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
+import skycube.site.LeaseRequest;
 import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 
 /**
  * Each seed has the faults of that {@link Scenario} but for floods, which would change the sites' shares. One more site is away for minutes, and in
- * every third seed it is lost and written off. Rows hover at the thresholds. {@code -Dalerts.seeds=7,8} runs others.
+ * every third seed it is lost and written off. In every second one, a producer dies before the rules are added. Rows hover at the thresholds. {@code -Dalerts.seeds=7,8} runs others.
  */
 class RowAlertsUnderFaultsTest {
     /** Each region has a large site and a small one. */
@@ -123,7 +125,16 @@ class RowAlertsUnderFaultsTest {
                     .filter(fault -> !isLost || !fault.kind().part().isOfSite() || fault.target() != away)
                     .forEach(faults::add);
             faults.forEach(new FaultInjector(world, producers, () -> {}, _ -> false)::schedule);
-            world.timeline().every(1_000, this::putRules);
+            boolean hasDeadProducer = scenario.seed() % 2 == 0;
+            if (hasDeadProducer) {
+                SimulatedSite site = world.sites().getFirst();
+                site.setProducerWait(10_000);
+                long diesAt = VirtualTimeScheduler.EPOCH + 4_000;
+                world.timeline()
+                        .at(diesAt, () -> site.changeLease(new LeaseRequest.Renew("dead", 0, diesAt, "edge", diesAt)));
+            }
+            world.timeline()
+                    .after(hasDeadProducer ? 45_000 : 0, () -> world.timeline().every(1_000, this::putRules));
             if (isLost) {
                 world.timeline().at(from, () -> world.sites().get(away).nodes().forEach(SimulatedNode::kill));
                 world.timeline()

@@ -26,7 +26,6 @@ import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
-import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.FlowControl;
@@ -49,9 +48,6 @@ import skycube.wire.TailMessage;
 public final class Uplink implements Endpoint {
     /** The {@link Parts#clock} of a simulation. */
     public static final LongSupplier WORK_TAKES_NO_TIME = () -> 0;
-
-    /** The hubs must know a site's share of the records within a minute. */
-    private static final long RECORD_RATE_MILLIS = 20_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
 
@@ -132,14 +128,12 @@ public final class Uplink implements Endpoint {
     private final ControlHandler control;
     private final ChainSender chains;
     private final RestoredLogCheck restoredLog = new RestoredLogCheck();
+    private final RecordRateReporter recordRate = new RecordRateReporter();
     private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
     /** It ends with this node's own epoch while the node leads, and holds every position that is reported. */
     private LogHistory history = LogHistory.EMPTY;
-
-    private long recordRateSentAt = Now.LONG_AGO;
-    private long recordRatesSent;
 
     private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
     private volatile OldestNeededTimes needs = OldestNeededTimes.UNKNOWN;
@@ -224,24 +218,10 @@ public final class Uplink implements Endpoint {
             long confirmed = hubConnection.confirmCatalog(sealedBefore, now);
             regionsKnownThrough = Math.max(regionsKnownThrough, restoredLog.hasHeardAHub() ? confirmed : 0);
         }
+        recordRate.poll(parts, hubConnections, catalog, now);
         chains.renew(leading.getAsLong(), now);
         chains.standBy(false, now);
         sendOrAbandonChain(now);
-        sendRecordRate(catalog, now);
-    }
-
-    /** One hub is told, which tells the other. They take turns, since they may not reach each other. */
-    private void sendRecordRate(Catalog catalog, Now now) {
-        if (now.since(recordRateSentAt) < RECORD_RATE_MILLIS
-                || catalog.fleet().filter(Feature.SITE_RATES::isOnIn).isEmpty()) {
-            return;
-        }
-        List<HubConnection> open =
-                hubConnections.stream().filter(HubConnection::isUp).toList();
-        if (!open.isEmpty() && parts.cube().recordRate(now.wall()).orElse(null) instanceof Message rate) {
-            open.get(Math.floorMod(recordRatesSent++, open.size())).send(rate, now);
-            recordRateSentAt = now.elapsed();
-        }
     }
 
     private void redial(Now now) {
