@@ -32,6 +32,7 @@ public final class BundleSlice {
     private final ViewShape shape;
     private final WindowSnapshot bundle;
     private final WindowSnapshot own;
+    private final boolean hasOwnTotals;
     private final NumberedKeySet keys = new NumberedKeySet();
 
     /** Where to find its totals in the bundle's window, and in that of the own view. */
@@ -47,6 +48,7 @@ public final class BundleSlice {
         shape = view.shape();
         this.bundle = bundle;
         this.own = own;
+        hasOwnTotals = own.hasTotals();
         for (String constant : member.constants()) {
             byte[] key = ListedValues.keyOf(member.column(), constant);
             inBundle.add(new Source(groupOf(key, bundle), keys.add(view.keys().isEmpty() ? new byte[0] : key)));
@@ -65,11 +67,22 @@ public final class BundleSlice {
         return keys;
     }
 
-    /** Empty if the site has said nothing of that window. It counts the member's records alone. */
+    /** Empty if the site has said nothing of that window. It counts the records of the whole bundle. */
     public Optional<SiteContribution> contribution(SiteLocation place) {
-        return (isFromOwnView(place.site()) ? own : bundle)
-                .contribution(place)
-                .map(site -> site.withRecords(recordsAt(site)));
+        return (isFromOwnView(place.site()) ? own : bundle).contribution(place);
+    }
+
+    /** If not, its sites' parts are those of every other such member. */
+    public boolean hasOwnTotals() {
+        return hasOwnTotals;
+    }
+
+    /** Those of the sites that have had no record of this member. */
+    public List<String> withoutRecords(List<SiteContribution> sites) {
+        return sites.stream()
+                .filter(site -> !site.withholds() && recordsAt(site) == 0)
+                .map(SiteContribution::site)
+                .toList();
     }
 
     /** It is equal for two slices of a window only if each site's part is from the same view in both. */
@@ -80,7 +93,10 @@ public final class BundleSlice {
     }
 
     private boolean isFromOwnView(String site) {
-        return own.siteTotals(site) instanceof SiteTotals totals && totals.isComplete() && totals.caps() == null;
+        return hasOwnTotals
+                && own.siteTotals(site) instanceof SiteTotals totals
+                && totals.isComplete()
+                && totals.caps() == null;
     }
 
     private long recordsAt(SiteContribution site) {

@@ -46,21 +46,6 @@ public record SiteContribution(
         return new SiteContribution(place, 0, Now.LONG_AGO, false, null);
     }
 
-    public SiteContribution withRecords(long count) {
-        return new SiteContribution(
-                place,
-                through,
-                cutAt,
-                slowed,
-                siteTotals,
-                isComplete,
-                withholds,
-                isPressed,
-                count,
-                late,
-                silentProducers);
-    }
-
     public String site() {
         return place.site();
     }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -24,6 +25,8 @@ final class AnswerCoverageList {
 
     private final SiteSelection selection;
     private final List<Coverage> sites;
+    /** The lists of an inexact and of an exact answer, once they were asked for. */
+    private final AtomicReferenceArray<List<Coverage>> made = new AtomicReferenceArray<>(2);
 
     /** The sites that have lost records of this window, and not only what they had delivered of it. */
     private final List<String> sitesWithLoss = new ArrayList<>();
@@ -50,7 +53,14 @@ final class AnswerCoverageList {
     }
 
     List<Coverage> ofAnswer(boolean isExact) {
-        return selection.share(isExact ? sites.stream().map(this::undegraded).toList() : sites);
+        int which = isExact ? 1 : 0;
+        if (made.get(which) == null) {
+            made.set(
+                    which,
+                    selection.share(
+                            isExact ? sites.stream().map(this::undegraded).toList() : sites));
+        }
+        return made.get(which);
     }
 
     private static Set<Degradation> degradationsOf(SiteContribution site, boolean hasPercentiles, boolean hasRollups) {

@@ -10,7 +10,6 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
 import skycube.hub.answers.policy.Hold;
 import skycube.hub.answers.policy.WindowSites;
-import skycube.hub.answers.revisions.AnswerProvenance;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -22,7 +21,6 @@ import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.BundleSlice;
 import skycube.hub.evidence.CoarseGroupBounds;
 import skycube.hub.ledger.SiteContribution;
-import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Store;
@@ -69,10 +67,10 @@ public final class Evaluation {
     private final Optional<BoundedGroups> rollups;
     private final AnswerCoverageList coverage;
 
-    private final AnswerProvenance revision;
+    private final SiteSummary summary;
+    private final List<String> withoutRecords;
     private final long[] totals;
     private final long cells;
-    private final boolean pressed;
 
     /** The sites send all of a bundle unasked, so its members steer nothing. */
     private final boolean isBundled;
@@ -85,11 +83,12 @@ public final class Evaluation {
             Schema schema,
             NumberedKeySet keys,
             Optional<BundleSlice> slice,
-            WindowSites windowSites,
+            SiteSummary summary,
             Optional<Hold> holdOnFinal) {
         this.holdOnFinal = holdOnFinal;
         this.pending = pending;
-        this.windowSites = windowSites;
+        this.summary = summary;
+        windowSites = summary.sites();
 
         plan = pending.sharedPlan().plan();
         isBundled = slice.isPresent();
@@ -99,19 +98,11 @@ public final class Evaluation {
         rollups = plan.listsAll() && !isBundled
                 ? CoarseGroupBounds.of(schema, plan, pending.sharedPlan().rolledUp(), keys, windowSites.contributions())
                 : Optional.empty();
-        coverage = new AnswerCoverageList(pending, windowSites, rollups.isPresent());
-        revision = AnswerProvenance.of(
-                        pending.window(), windowSites.contributions(), pending.sharedPlan()::newestLossAt)
-                .inBundle(slice.map(rows -> rows.digest(pending.windowId().view(), windowSites.contributions()))
-                        .orElse(0L));
-        totals = OpenWindowSteering.totalsOf(plan, windowSites.contributions());
-        cells = isBundled
-                ? 0
-                : keys.size() * (rollups.isPresent() ? 4L : 2L)
-                        + windowSites.contributions().stream()
-                                .mapToLong(Evaluation::cellsOf)
-                                .sum();
-        pressed = windowSites.contributions().stream().anyMatch(SiteContribution::isPressed);
+        coverage = rollups.isPresent() ? new AnswerCoverageList(pending, windowSites, true) : summary.coverage();
+        totals = OpenWindowSteering.totalsOf(plan, isBundled ? List.of() : windowSites.contributions());
+        withoutRecords = slice.map(rows -> rows.withoutRecords(windowSites.contributions()))
+                .orElseGet(windowSites::withoutRecords);
+        cells = isBundled ? 0 : keys.size() * (rollups.isPresent() ? 4L : 2L) + summary.cells();
     }
 
     public static Evaluation gather(
@@ -119,9 +110,9 @@ public final class Evaluation {
             Schema schema,
             WindowSnapshot snapshot,
             Optional<BundleSlice> slice,
-            WindowSites windowSites,
+            SiteSummary summary,
             Optional<Hold> holdOnFinal) {
-        return new Evaluation(pending, schema, snapshot.keys(), slice, windowSites, holdOnFinal);
+        return new Evaluation(pending, schema, snapshot.keys(), slice, summary, holdOnFinal);
     }
 
     PendingAnswer pending() {
@@ -141,7 +132,7 @@ public final class Evaluation {
     }
 
     boolean isPressed() {
-        return pressed;
+        return summary.isPressed();
     }
 
     boolean isCheap() {
@@ -167,7 +158,7 @@ public final class Evaluation {
                         .orElse(List.of());
         var answer = new Answer(
                 pending.window(),
-                revision.text(windowSites.writtenOff()),
+                summary.revisionText(),
                 isFinal,
                 exact,
                 coverage.ofAnswer(exact),
@@ -179,7 +170,7 @@ public final class Evaluation {
                 rolledUp.outputs(),
                 rollupRows,
                 Map.of(),
-                isFinal ? List.of() : windowSites.withoutRecords(),
+                isFinal ? List.of() : withoutRecords,
                 windowSites.drained());
 
         DecidingGroups deciding =
@@ -187,7 +178,7 @@ public final class Evaluation {
         return new Conclusion(
                 new AnswerVersion(
                         answer,
-                        revision,
+                        summary.revision(),
                         !plan.listsAll() && !isBundled && deciding.candidates().length == 0 && hasExactRows(result),
                         windowSites.open().staleSince(plan),
                         windowSites.open().freshness()),
@@ -239,7 +230,7 @@ public final class Evaluation {
         return plan.limit().orElse(Integer.MAX_VALUE) <= PROMISED_ROWS
                 && evidence.groups().unseen() instanceof BoundedGroups.Bounds unseen
                 && !conclusion.result.excludes(unseen)
-                && !pressed
+                && !isPressed()
                 && windowSites.unreachable().isEmpty();
     }
 
@@ -276,10 +267,10 @@ public final class Evaluation {
             } else if ((sharpen || (needsMore && isBundled && contribution.isComplete()))
                     && contribution.caps() != null) {
                 asks.put(contribution.site(), askForAll(contribution.site(), false));
-            } else if (!contribution.isComplete()) {
-                asks.compute(
-                        contribution.site(),
-                        (site, _) -> windowSites.open().mustBeAsked(site) ? askForAll(site, true) : null);
+            } else if (!contribution.isComplete() && windowSites.open().mustBeAsked(contribution.site())) {
+                asks.put(contribution.site(), askForAll(contribution.site(), true));
+            } else if (!contribution.isComplete() && !asks.isEmpty()) {
+                asks.remove(contribution.site());
             }
         }
         return asks;
@@ -306,9 +297,5 @@ public final class Evaluation {
             next += portion.size();
         }
         return areExact;
-    }
-
-    private static long cellsOf(SiteContribution site) {
-        return site.siteTotals() instanceof SiteTotals totals ? totals.cells() / (site.withholds() ? 1 : 4) : 0;
     }
 }

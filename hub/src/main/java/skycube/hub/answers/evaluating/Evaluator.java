@@ -1,6 +1,7 @@
 package skycube.hub.answers.evaluating;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,13 +12,13 @@ import skycube.cube.Now;
 import skycube.hub.answers.finals.FinalPublisher;
 import skycube.hub.answers.policy.Hold;
 import skycube.hub.answers.policy.HubKnowledge;
-import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering.Haste;
 import skycube.hub.asks.SiteOrders;
+import skycube.hub.evidence.BundleSlice;
 import skycube.hub.ledger.SyncedWindows;
 import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.model.WorkerPool;
@@ -41,7 +42,7 @@ public final class Evaluator {
      * This many windows go through all steps together. What they hold for each site is then still in the cache, and is
      * collected young.
      */
-    private static final int WINDOWS_IN_LOT = 128;
+    private static final int WINDOWS_IN_LOT = 512;
 
     private record Gathering(PendingAnswer pending, List<FleetSite> leftOut) {}
 
@@ -112,6 +113,8 @@ public final class Evaluator {
                     whole.add(pending);
                 }
             });
+            // The costliest begin first, so that no thread is left alone with one at the end.
+            whole.sort(Comparator.comparingLong(pending -> -pending.schedule().workMillis()));
             whole.stream().gather(Gatherers.windowFixed(WINDOWS_IN_LOT)).forEach(lot -> {
                 begin(lot, hub);
                 takeResults(hub);
@@ -132,7 +135,9 @@ public final class Evaluator {
             gatherings.add(new Gathering(pending, lossNotes.sitesToLeaveOut(pending, hub)));
         }
         lossNotes.sync();
-        for (Evaluation evaluation : attemptEach(gatherings, Gathering::pending, one -> gather(one, hub), hub)) {
+        var summaries = new SiteSummaries(sitesFinder, hub);
+        for (Evaluation evaluation :
+                attemptEach(gatherings, Gathering::pending, one -> gather(one, summaries, hub), hub)) {
             evaluation.pending().onJudged(evaluation.holdOnFinal());
             if (evaluation.isCheap()) {
                 concluded.add(conclude(evaluation));
@@ -175,17 +180,18 @@ public final class Evaluator {
         pending.onHeld(Hold.Reason.TOO_LARGE, hub.now());
     }
 
-    private Evaluation gather(Gathering gathering, HubKnowledge hub) {
+    private Evaluation gather(Gathering gathering, SiteSummaries summaries, HubKnowledge hub) {
         PendingAnswer pending = gathering.pending;
         WindowSnapshot snapshot = sitesFinder.snapshotOf(pending);
-        WindowSites windowSites = sitesFinder.find(pending, snapshot, gathering.leftOut, hub);
+        Optional<BundleSlice> slice = sitesFinder.sliceOf(pending, snapshot);
+        SiteSummary summary = summaries.of(pending, snapshot, slice, gathering.leftOut);
         var evaluation = Evaluation.gather(
                 pending,
                 hub.fleet().present().schema(),
                 snapshot,
-                sitesFinder.sliceOf(pending, snapshot),
-                windowSites,
-                publisher.holdOn(pending, windowSites, hub));
+                slice,
+                summary,
+                publisher.holdOn(pending, summary.sites(), hub));
         if (evaluation.isCheap()) {
             // In the background it would wait for the turn after the next, behind its frames.
             var _ = evaluation.conclude();

@@ -290,6 +290,12 @@ public final class SharedPlan {
                 && queries.stream().anyMatch(query -> query.definition().createdAt() <= newestLossAt(site));
     }
 
+    /** Whether all plans with its {@link #selection} have the same sites in that window, none of which {@link #startsOver}. */
+    public boolean goesBySelectionAlone(Span window) {
+        return !(selection.hasRegionChanges() && plan.usesRegion())
+                && selection.changed().stream().noneMatch(site -> startsOver(site.name(), window));
+    }
+
     /** When the site's newest loss of data was agreed, or 0. */
     public long newestLossAt(String site) {
         return selection.findWithLosses(site) instanceof FleetSite found

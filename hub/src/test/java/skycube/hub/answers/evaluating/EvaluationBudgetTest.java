@@ -115,7 +115,7 @@ final class EvaluationBudgetTest {
                         Schema.CDN,
                         snapshot,
                         Optional.empty(),
-                        windowSites,
+                        new SiteSummary(pending, windowSites, 0),
                         Optional.of(new Hold(Hold.Reason.SITES_REPORTING)))
                 .conclude()
                 .shown();

@@ -32,6 +32,7 @@ import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.SteppedWorkerPool;
 import skycube.hub.answers.evaluating.Evaluation;
+import skycube.hub.answers.evaluating.SiteSummary;
 import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -157,7 +158,7 @@ final class LargeFinalBuilderTest {
                         Schema.CDN,
                         windowStore.synced().snapshotOf(asked.windowId()),
                         Optional.empty(),
-                        windowSites("fra", "gru"),
+                        new SiteSummary(asked, windowSites("fra", "gru"), 0),
                         Optional.empty())
                 .conclude()
                 .result();
@@ -188,7 +189,7 @@ final class LargeFinalBuilderTest {
                         Schema.CDN,
                         windowStore.synced().snapshotOf(pending.windowId()),
                         Optional.empty(),
-                        windowSites("fra"),
+                        new SiteSummary(pending, windowSites("fra"), 0),
                         Optional.empty())
                 .conclude();
         assertThat(conclusion.encoded()).isEmpty();
@@ -366,7 +367,7 @@ final class LargeFinalBuilderTest {
                                 Schema.CDN,
                                 windowStore.synced().snapshotOf(pending.windowId()),
                                 Optional.empty(),
-                                windowSites("fra"),
+                                new SiteSummary(pending, windowSites("fra"), 0),
                                 Optional.empty())
                         .conclude()
                         .encoded());
