@@ -29,8 +29,8 @@ public record HttpLimits(
     /** The three kinds together get under half of the heap, and 11 in 16 of the open files. */
     public static HttpLimits of(ProcessLimits process) {
         return new HttpLimits(
-                Math.min(4_096, process.connections(CONNECTION_BYTES, HeapShare.HTTP_STRANGERS, 8)),
-                Math.min(4_096, process.connections(CONNECTION_BYTES, HeapShare.HTTP_IDLE, 16)),
+                process.connections(CONNECTION_BYTES, HeapShare.HTTP_STRANGERS, 8),
+                process.connections(CONNECTION_BYTES, HeapShare.HTTP_IDLE, 16),
                 process.connections(CONNECTION_BYTES, HeapShare.HTTP_REQUESTS, 2),
                 Duration.ofSeconds(30),
                 Duration.ofSeconds(90),

@@ -27,7 +27,7 @@ import skycube.wire.QueryDefinition;
 final class AnswerHandlers {
 
     /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
-    private static final long MAX_SCRAPE_LENGTH = Math.min(64 << 20, HeapShare.SCRAPE.ofThisProcess());
+    private static final long MAX_SCRAPE_LENGTH = HeapShare.SCRAPE.ofThisProcess();
 
     private static final int MAX_LARGE_SCRAPES = 3;
     private static final int SCRAPE_WAIT_SECONDS = 5;

@@ -51,8 +51,8 @@ record PostgresPort(PostgresServer server) {
                 .map(grant -> new QueryBackend.Access(grant.owner(), new PostgresQueryAdapter(sql, grant, audit)));
         var process = ProcessLimits.current();
         var limits = new PostgresServer.Limits(
-                Math.min(1_024, process.connections(STRANGER_BYTES, HeapShare.POSTGRES_STRANGERS, 32)),
-                Math.min(1_024, process.connections(SESSION_BYTES, HeapShare.POSTGRES_SESSIONS, 16)),
+                process.connections(STRANGER_BYTES, HeapShare.POSTGRES_STRANGERS, 32),
+                process.connections(SESSION_BYTES, HeapShare.POSTGRES_SESSIONS, 16),
                 HeapShare.POSTGRES_RESULTS.of(process.heapBytes()));
         try {
             var server = new PostgresServer(

@@ -23,7 +23,7 @@ import skycube.wire.ConnectionLimit;
 public final class LinkListener implements AutoCloseable {
     /** Beyond this the oldest handshake is dropped, so strangers who hold sockets open cannot keep sites out. */
     private static final int MAX_HANDSHAKES =
-            Math.min(1_024, ProcessLimits.current().connections(64 << 10, HeapShare.LINK_HANDSHAKES, 16));
+            ProcessLimits.current().connections(64 << 10, HeapShare.LINK_HANDSHAKES, 16);
 
     private static final int ACCEPT_QUEUE = 1_024;
     private static final long ACCEPT_PAUSE_MILLIS = 100;

@@ -23,8 +23,6 @@ import skycube.wire.TailMessage.TailPage;
  * their way share a part of the heap, and credit comes back only once they are on disk.
  */
 public final class TailFetcher {
-    /** A turn may have to write all of this, which takes about a tenth of a second. */
-    private static final long MAX_CREDIT_BYTES = 24 << 20;
 
     /** With less, a round trip would bring only a page or two. */
     private static final long LEAST_SITE_CREDIT_BYTES = 64 << 10;
@@ -50,7 +48,7 @@ public final class TailFetcher {
         this.disk = disk;
         this.links = links;
         store = new TailStore(disk, logs);
-        creditBytes = Math.min(MAX_CREDIT_BYTES, HeapShare.TAIL_PAGES.of(heapBytes));
+        creditBytes = HeapShare.TAIL_PAGES.of(heapBytes);
     }
 
     public TailStore store() {

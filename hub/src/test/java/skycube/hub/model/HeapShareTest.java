@@ -23,6 +23,16 @@ class HeapShareTest {
         assertThat(sumOf(_ -> true)).isLessThan(HEAP_BYTES * 2_610 / 1_000);
     }
 
+    @Test
+    void theSharesOfALargeHeapAddUpToLess() {
+        long heapBytes = 14_000L << 20;
+
+        assertThat(Stream.of(HeapShare.values())
+                        .mapToLong(share -> share.of(heapBytes))
+                        .sum())
+                .isLessThan(heapBytes * 1_800 / 1_000);
+    }
+
     private static long sumOf(Predicate<HeapShare> isCounted) {
         return Stream.of(HeapShare.values())
                 .filter(isCounted)

@@ -37,7 +37,7 @@ public final class LargeFinalBuilder {
 
     private static final int MOST_TASKS = 12;
     private static final int MOST_JOBS = 3;
-    private static final long MAX_OUTPUT_BYTES = 64 << 20;
+
     private static final long LEAST_OUTPUT_BYTES = 1 << 20;
 
     /** Writing this takes the hub's thread a few hundredths of a second. */
@@ -72,7 +72,7 @@ public final class LargeFinalBuilder {
         this.isBlocked = isBlocked;
         this.onFinal = onFinal;
         tasksAtOnce = Math.clamp(heapBytes / HEAP_BYTES_PER_TASK, 2, MOST_TASKS);
-        outputBytes = Math.clamp(HeapShare.MERGED_ROWS.of(heapBytes), LEAST_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
+        outputBytes = Math.max(HeapShare.MERGED_ROWS.of(heapBytes), LEAST_OUTPUT_BYTES);
     }
 
     /**
