@@ -2,12 +2,18 @@ package skycube.cube;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
 
 /** A growing buffer of varints and byte strings, which {@link ByteReader} reads back. */
 public final class ByteWriter {
+    private static final VarHandle HIGHEST_FIRST =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private byte[] bytes;
     private int size;
 
@@ -66,9 +72,9 @@ public final class ByteWriter {
 
     /** Eight bytes, highest first, so that numbers that are not negative sort as their bytes do. */
     public ByteWriter fixed(long value) {
-        for (int shift = 56; shift >= 0; shift -= 8) {
-            oneByte((int) (value >>> shift));
-        }
+        reserve(Long.BYTES);
+        HIGHEST_FIRST.set(bytes, size, value);
+        size += Long.BYTES;
         return this;
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,31 +32,25 @@ import skycube.hub.model.StoreTable;
  */
 final class CoverageTable {
     private static final StoreTable PAGES = StoreTable.COVERAGE_PAGES;
-    private static final int PAGE_VIEWS = 256;
+    private static final int PAGE_VIEWS = SiteCoveragePages.PAGE_VIEWS;
     private static final long MARK_BYTES = 200;
 
     /** All else that a hub keeps for a view of one site, if no other site has that view: its row, shape and meters. */
     private static final long VIEW_BYTES = 1_600;
 
-    private static final ViewCoverage UNREPORTED = new ViewCoverage(0, -1);
-
-    private static final class Site {
-        final BitSet unsavedPages = new BitSet();
-        long views;
-        long marks;
-    }
+    private static final ViewCoverage UNREPORTED = new ViewCoverage(0, -1, List.of());
 
     private final SiteNumbers siteNumbers;
     private final Map<String, Long> heardSeals = new HashMap<>();
     private final Long2ObjectOpenHashMap<ViewCoverage> byView = new Long2ObjectOpenHashMap<>();
     private final List<@Nullable ViewCoverage> byNumber = new ArrayList<>();
     private final BitSet usedNumbers = new BitSet();
-    private final List<Site> sites = new ArrayList<>();
+    private final List<SiteCoveragePages> sites = new ArrayList<>();
 
     CoverageTable(Store store, SiteNumbers siteNumbers, Consumer<Store.Change> migration) {
         this.siteNumbers = siteNumbers;
         store.scan(PAGES.prefix(), this::readPage);
-        sites.forEach(site -> site.unsavedPages.clear());
+        sites.forEach(site -> site.takeUnsaved(_ -> {}));
         // Earlier releases stored one entry for each view and site.
         store.scan(StoreTable.COVERAGE.prefix(), (key, value) -> {
             var in = new ByteReader(key);
@@ -64,7 +59,7 @@ final class CoverageTable {
             int site = siteNumbers.of(in.text());
             set(rowFor(view, site), site, SiteViewCoverage.read(new ByteReader(value)));
         });
-        if (sites.stream().anyMatch(site -> !site.unsavedPages.isEmpty())) {
+        if (sites.stream().anyMatch(SiteCoveragePages::hasUnsaved)) {
             migration.accept(new Store.Delete(StoreTable.COVERAGE.prefix()));
             save(migration);
         }
@@ -91,17 +86,12 @@ final class CoverageTable {
     }
 
     /** Once their rows are ready, different sites may be set and saved at the same time. */
-    @SuppressWarnings("ReferenceEquality")
-    void set(ViewCoverage row, int siteNumber, @Nullable SiteViewCoverage next) {
-        SiteViewCoverage old = row.of(siteNumber);
-        if (old != next) {
-            Site site = sites.get(siteNumber);
-            int moreMarks = (next == null ? 0 : next.marks().size())
-                    - (old == null ? 0 : old.marks().size());
-            site.marks += moreMarks;
-            site.views += (next == null ? 0 : 1) - (old == null ? 0 : 1);
-            site.unsavedPages.set(row.number / PAGE_VIEWS);
-            row.set(siteNumber, next);
+    void set(ViewCoverage row, int site, @Nullable SiteViewCoverage next) {
+        if (next != null || site < sites.size()) {
+            sites.get(site).set(row.number, next);
+        }
+        if (next != null && next.hasUnreportedMarks() && !row.hasUnreportedMarks) {
+            row.hasUnreportedMarks = true;
         }
     }
 
@@ -121,7 +111,8 @@ final class CoverageTable {
     /** At most what the table takes, if no views were in step. */
     long heapBytes() {
         return VIEW_BYTES * byView.size()
-                + MARK_BYTES * sites.stream().mapToLong(site -> site.marks).sum();
+                + MARK_BYTES
+                        * sites.stream().mapToLong(SiteCoveragePages::marks).sum();
     }
 
     /** At most what it would take for that site alone. */
@@ -129,21 +120,29 @@ final class CoverageTable {
         int number = siteNumbers.find(name);
         return number < 0 || number >= sites.size()
                 ? 0
-                : VIEW_BYTES * sites.get(number).views + MARK_BYTES * sites.get(number).marks;
+                : VIEW_BYTES * sites.get(number).views()
+                        + MARK_BYTES * sites.get(number).marks();
     }
 
     /** Drops the marks that say nothing of any unfinished window, and the views that no query needs and a site has abandoned. */
     void tidy(LongFunction<List<WindowSeries>> unfinished) {
+        var byNeed = new LinkedHashMap<List<WindowSeries>, List<ViewCoverage>>();
         for (ViewCoverage row : rows().toList()) {
             List<WindowSeries> needed = unfinished.apply(row.view);
             if (row.hasUnreportedMarks || needed.isEmpty()) {
-                tidy(row, needed);
+                row.hasUnreportedMarks = false;
+                byNeed.computeIfAbsent(needed, _ -> new ArrayList<>()).add(row);
             }
-            if (row.isEmpty()) {
-                byView.remove(row.view);
-                byNumber.set(row.number, null);
-                usedNumbers.clear(row.number);
+        }
+        for (int site = 0; site < sites.size(); site++) {
+            for (var alike : byNeed.entrySet()) {
+                tidy(site, alike.getValue(), alike.getKey());
             }
+        }
+        for (ViewCoverage row : rows().filter(ViewCoverage::isEmpty).toList()) {
+            byView.remove(row.view);
+            byNumber.set(row.number, null);
+            usedNumbers.clear(row.number);
         }
     }
 
@@ -155,21 +154,21 @@ final class CoverageTable {
     }
 
     void save(int site, Consumer<Store.Change> changes) {
-        BitSet unsaved = site < sites.size() ? sites.get(site).unsavedPages : new BitSet();
-        for (int page = unsaved.nextSetBit(0); page >= 0; page = unsaved.nextSetBit(page + 1)) {
-            changes.accept(writePage(site, page));
+        if (site < sites.size()) {
+            sites.get(site).takeUnsaved(page -> changes.accept(writePage(site, page)));
         }
-        unsaved.clear();
     }
 
-    private void tidy(ViewCoverage row, List<WindowSeries> needed) {
-        row.hasUnreportedMarks = false;
-        for (int site = 0; site < row.siteLimit(); site++) {
+    /** Views that are in step share a coverage, so that is tidied once, and they go on sharing it. */
+    private void tidy(int site, List<ViewCoverage> rows, List<WindowSeries> needed) {
+        long sealedBefore = needed.isEmpty() ? heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
+        var tidied = new IdentityHashMap<SiteViewCoverage, @Nullable SiteViewCoverage>(4);
+        for (ViewCoverage row : rows) {
             if (row.of(site) instanceof SiteViewCoverage old) {
-                SiteViewCoverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
-                long sealedBefore = needed.isEmpty() ? heardSealOf(siteNumbers.nameOf(site)) : Long.MAX_VALUE;
-                set(row, site, sealedBefore == Long.MAX_VALUE ? pruned : pruned.unlessAbandoned(sealedBefore));
-                row.hasUnreportedMarks |= pruned.hasUnreportedMarks();
+                set(row, site, tidied.computeIfAbsent(old, _ -> {
+                    SiteViewCoverage pruned = old.hasUnreportedMarks() ? old.pruned(needed) : old;
+                    return sealedBefore == Long.MAX_VALUE ? pruned : pruned.unlessAbandoned(sealedBefore);
+                }));
             }
         }
     }
@@ -180,14 +179,13 @@ final class CoverageTable {
 
     private ViewCoverage prepare(ViewCoverage row, int site) {
         while (sites.size() <= site) {
-            sites.add(new Site());
+            sites.add(new SiteCoveragePages());
         }
-        row.makeRoomFor(site);
         return row;
     }
 
     private ViewCoverage add(long view, int number) {
-        var row = new ViewCoverage(view, number);
+        var row = new ViewCoverage(view, number, sites);
         while (byNumber.size() <= number) {
             byNumber.add(null);
         }
@@ -197,25 +195,28 @@ final class CoverageTable {
         return row;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private Store.Change writePage(int site, int page) {
         var indexes = new IdentityHashMap<SiteViewCoverage, Integer>();
         var distinct = new ArrayList<SiteViewCoverage>();
         var places = new ByteWriter(10 * PAGE_VIEWS);
-        for (ViewCoverage row :
-                byNumber.subList(page * PAGE_VIEWS, Math.min(byNumber.size(), (page + 1) * PAGE_VIEWS))) {
-            if (row != null && row.of(site) instanceof SiteViewCoverage coverage) {
-                int index = indexes.computeIfAbsent(coverage, _ -> distinct.size());
+        SiteViewCoverage last = null;
+        int index = 0;
+        for (int number = page * PAGE_VIEWS; number < Math.min(byNumber.size(), (page + 1) * PAGE_VIEWS); number++) {
+            if (sites.get(site).get(number) instanceof SiteViewCoverage coverage) {
+                index = coverage == last ? index : indexes.computeIfAbsent(coverage, _ -> distinct.size());
+                last = coverage;
                 if (index == distinct.size()) {
                     distinct.add(coverage);
                 }
-                places.varint(1 + index).fixed(row.view);
+                places.varint(1 + index).fixed(requireNonNull(byNumber.get(number)).view);
             } else {
                 places.varint(0);
             }
         }
         byte[] key = PAGES.key().text(siteNumbers.nameOf(site)).fixed(page).toArray();
         var out = new ByteWriter();
-        out.list(distinct, coverage -> coverage.write(out)).raw(places.toArray(), 0, places.size());
+        out.list(distinct, coverage -> coverage.write(out)).raw(places.buffer(), 0, places.size());
         return distinct.isEmpty() ? new Store.Delete(key) : new Store.Put(key, out.toArray());
     }
 

@@ -1,7 +1,6 @@
 package skycube.hub.ledger;
 
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One view's row in the {@link CoverageTable}: the coverage of each site, by the site's number. */
@@ -12,39 +11,27 @@ final class ViewCoverage {
     /** Whether some site may have marks that it no longer reports. Only then is there anything to prune. */
     boolean hasUnreportedMarks;
 
-    private @Nullable SiteViewCoverage[] bySite = {};
+    private final List<SiteCoveragePages> sites;
 
-    ViewCoverage(long view, int number) {
+    /** @param sites the table's own list */
+    ViewCoverage(long view, int number, List<SiteCoveragePages> sites) {
         this.view = view;
         this.number = number;
+        this.sites = sites;
     }
 
     /** Null if the site has said nothing of the view. */
     @Nullable
     SiteViewCoverage of(int site) {
-        return site >= 0 && site < bySite.length ? bySite[site] : null;
+        return site >= 0 && site < sites.size() ? sites.get(site).get(number) : null;
     }
 
     /** No site with this number or a higher one has a coverage. */
     int siteLimit() {
-        return bySite.length;
+        return sites.size();
     }
 
     boolean isEmpty() {
-        return Arrays.stream(bySite).allMatch(Objects::isNull);
-    }
-
-    void makeRoomFor(int site) {
-        if (site >= bySite.length) {
-            bySite = Arrays.copyOf(bySite, site + site / 4 + 4);
-        }
-    }
-
-    /** It must have room for the site. Different sites may be set at the same time. */
-    void set(int site, @Nullable SiteViewCoverage coverage) {
-        bySite[site] = coverage;
-        if (coverage != null && coverage.hasUnreportedMarks()) {
-            hasUnreportedMarks = true;
-        }
+        return sites.stream().allMatch(site -> site.get(number) == null);
     }
 }
