@@ -40,10 +40,9 @@ final class ChildDatabase {
     private final long memoryBytes;
     private final long maxResultBytes;
 
-    ChildDatabase(long memoryBytes, long maxResultBytes) throws SQLException {
+    ChildDatabase(long memoryBytes, long maxResultBytes, int threads, BlockScanFunction blocks) throws SQLException {
         var options = new Properties();
-        // One thread keeps the order of all sums and ties, so equal input gives equal bytes on every machine.
-        options.setProperty("threads", "1");
+        options.setProperty("threads", Integer.toString(threads));
         options.setProperty("memory_limit", memoryBytes + "B");
         // The driver ends a streamed result early, and silently, if a later row fails.
         options.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "false");
@@ -51,6 +50,7 @@ final class ChildDatabase {
         this.memoryBytes = memoryBytes;
         this.maxResultBytes = maxResultBytes;
         this.parser = new StatementParser(connection);
+        blocks.register(connection);
         execute(TryGuard.DEFINITION);
         execute(SETTINGS);
     }

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import skycube.cube.columns.ColumnBlock;
+import skycube.cube.columns.ValueColumn;
 
-/** The child process. Its arguments are its parent's pid, and the three sizes of {@link DuckDbPool.Limits}. */
+/** The child process. Its arguments are its parent's pid, and the three sizes and the threads of {@link DuckDbPool.Limits}. */
 final class ChildMain {
     private static final Duration PARENT_CHECK = Duration.ofMillis(200);
 
@@ -29,13 +31,22 @@ final class ChildMain {
     private ChildMain() {}
 
     public static void main(String[] arguments) throws IOException, SQLException {
-        var database = new ChildDatabase(Long.parseLong(arguments[1]), Long.parseLong(arguments[3]));
+        var in = new DataInputStream(new BufferedInputStream(new FileInputStream(FileDescriptor.in), 1 << 16));
+        var out = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16));
+        int threads = Integer.parseInt(arguments[4]);
+        if (threads > 1) {
+            KernelLimits.yieldCores();
+        }
+        loadDecoders();
+        var database = new ChildDatabase(
+                Long.parseLong(arguments[1]),
+                Long.parseLong(arguments[3]),
+                threads,
+                new BlockScanFunction(in, out, threads));
         removeUnpackedLibrary();
         endWithParent(Long.parseLong(arguments[0]));
         loadAllThatIsNeeded(database);
         KernelLimits.confine(Long.parseLong(arguments[2]));
-        var in = new DataInputStream(new BufferedInputStream(new FileInputStream(FileDescriptor.in), 1 << 16));
-        var out = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16));
         try {
             for (out.writeByte(Protocol.END); ; database.serve(in, out)) {
                 out.flush();
@@ -43,6 +54,14 @@ final class ChildMain {
         } catch (EOFException _) {
             Runtime.getRuntime().halt(0);
         }
+    }
+
+    /** Zstd unpacks a library too. */
+    private static void loadDecoders() {
+        byte[] chunk = ValueColumn.encode(ColumnBlock.MAX_ROWS, row -> "text" + row % 3, true);
+        var _ = ColumnBlock.read(new ColumnBlock(ColumnBlock.MAX_ROWS, List.of(chunk)).toBytes())
+                .column(0)
+                .get(0);
     }
 
     /** The driver unpacks its library into this process's own temporary folder, and a killed process would leave it there. */
@@ -71,7 +90,9 @@ final class ChildMain {
                 ChildDatabase.class,
                 JsonValue.class,
                 StatementGate.class,
-                Quoting.class)) {
+                Quoting.class,
+                BlockScanFunction.class,
+                VectorWriter.class)) {
             var _ = type.getNestMembers();
         }
     }

@@ -42,7 +42,7 @@ final class ChildProcess {
             var builder = new ProcessBuilder(command(limits, folder, code.prepareIn(folder)))
                     .redirectError(ProcessBuilder.Redirect.INHERIT);
             builder.environment().clear();
-            builder.environment().put("MALLOC_ARENA_MAX", "2");
+            builder.environment().put("MALLOC_ARENA_MAX", Integer.toString(limits.threads() + 1));
             var child = new ChildProcess(builder.start());
             var _ = ready.exceptionally(_ -> {
                 child.kill();
@@ -99,7 +99,7 @@ final class ChildProcess {
                 "-Xmx" + (DuckDbPool.Limits.CHILD_HEAP_BYTES >> 20) + "m",
                 "-Xms16m",
                 "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
+                "-XX:TieredStopAtLevel=" + (limits.threads() == 1 ? 1 : 4),
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+SuppressFatalErrorMessage",
@@ -114,6 +114,7 @@ final class ChildProcess {
                 Long.toString(ProcessHandle.current().pid()),
                 Long.toString(limits.queryBytes()),
                 Long.toString(limits.processBytes()),
-                Long.toString(limits.resultBytes()));
+                Long.toString(limits.resultBytes()),
+                Integer.toString(limits.threads()));
     }
 }

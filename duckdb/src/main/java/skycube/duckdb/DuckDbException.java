@@ -18,7 +18,7 @@ public final class DuckDbException extends RuntimeException {
     private final Kind kind;
     private final int position;
 
-    DuckDbException(Kind kind, String message) {
+    public DuckDbException(Kind kind, String message) {
         this(kind, message, -1);
     }
 

@@ -3,7 +3,10 @@ package skycube.duckdb;
 import static skycube.duckdb.DuckDbException.Kind.UNAVAILABLE;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.github.luben.zstd.Zstd;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -16,26 +19,50 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.columns.ColumnBlock;
 
 /** Starts children when sessions need them, and ends all but one once they have long been idle. It is safe for any thread. */
 public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
-    /** The driver comes last, so that a child has opened all three before it removes its temporary folder. */
+    /** The driver comes last, so that a child has opened all the others before it removes its temporary folder. */
     private static final ChildClassPath CHILD_CODE =
-            new ChildClassPath(ChildMain.class, JsonFactory.class, DuckDBDriver.class);
+            new ChildClassPath(ChildMain.class, JsonFactory.class, ColumnBlock.class, Zstd.class, DuckDBDriver.class);
 
     /**
      * @param children how many sessions may be open at once
      * @param queryBytes the memory that DuckDB allows itself
      * @param resultBytes the size of one result
+     * @param threads with one, sums and ties keep their order, so equal input gives equal bytes on every machine
      */
-    public record Limits(int children, long queryBytes, long resultBytes) {
+    public record Limits(int children, long queryBytes, long resultBytes, int threads) {
+        /** An ordinary child takes about a second for so many rows, and has the memory to group them. */
+        public static final long ROWS_OF_ONE_THREAD = 3_000_000;
+
         static final long CHILD_HEAP_BYTES = 192 << 20;
 
         /** The JVM's other memory, and DuckDB's allocations that its own limit misses. */
         private static final long SLACK_BYTES = 320 << 20;
 
+        /** A further thread's stack and buffers. */
+        private static final long THREAD_BYTES = 32 << 20;
+
+        public Limits(int children, long queryBytes, long resultBytes) {
+            this(children, queryBytes, resultBytes, 1);
+        }
+
         public static Limits of(int children) {
             return new Limits(children, 512 << 20, resultBytes(64 << 20));
+        }
+
+        /** One child with all cores, and half of the memory that this process's heap leaves. It yields both to this process. */
+        public static Limits forLargeScans() {
+            var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+            long spare = machine.getTotalMemorySize() - Runtime.getRuntime().maxMemory();
+            Limits usual = of(1);
+            return new Limits(
+                    1,
+                    Math.max(usual.queryBytes, spare / 2),
+                    usual.resultBytes,
+                    Math.max(2, Runtime.getRuntime().availableProcessors()));
         }
 
         /** Results lie on this process's heap, and all children may give one at once. */
@@ -45,7 +72,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
 
         /** What the kernel allows one child. */
         public long processBytes() {
-            return queryBytes + CHILD_HEAP_BYTES + SLACK_BYTES;
+            return queryBytes + CHILD_HEAP_BYTES + SLACK_BYTES + (threads - 1) * THREAD_BYTES;
         }
     }
 
@@ -173,6 +200,9 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     void discard(ChildProcess child) {
         child.kill();
         unstarted.release();
+        if (limits.threads() > 1 && !isClosed) {
+            prestart(); // A large scan nearly always uses its child up, and the next one should not wait for a start.
+        }
     }
 
     /** Children start in the background, so a session takes whichever is free first. It never gives up while one is starting. */

@@ -48,6 +48,7 @@ public final class DuckDbSession implements AutoCloseable {
 
     private final List<String> cleanUp = new ArrayList<>();
     private final Set<String> tables = new LinkedHashSet<>();
+    private final BlockServer blocks = new BlockServer();
     private boolean isChildSpoilt;
     private boolean hasRoomForLargeStatement;
     private volatile boolean isAwaitingRoom;
@@ -99,6 +100,16 @@ public final class DuckDbSession implements AutoCloseable {
         createView(table, place -> "c" + place, " FROM " + staged);
     }
 
+    public void offer(BlockTable table) {
+        String types = table.columns().stream()
+                .map(column -> stagedType(column.type()))
+                .collect(joining(","));
+        createView(
+                new Table(table.schema(), table.name(), table.columns(), List.of()),
+                place -> "c" + place,
+                " FROM %s(%d, '%s', %d)".formatted(BlockScanFunction.NAME, blocks.add(table), types, table.rows()));
+    }
+
     /** Makes a table without rows, which is quicker than loading one. */
     public void declare(String schema, String name, List<TypedColumn> columns) {
         createView(new Table(schema, name, columns, List.of()), _ -> "NULL", " LIMIT 0");
@@ -127,7 +138,9 @@ public final class DuckDbSession implements AutoCloseable {
             Protocol.writeNames(tables, child.out);
             child.out.writeLong(maxRowBytes);
             child.out.flush();
-            Protocol.readKind(child.in, Protocol.COLUMNS);
+            while (Protocol.readKind(child.in, Protocol.COLUMNS, Protocol.BLOCKS) == Protocol.BLOCKS) {
+                blocks.serve(child.in, child.out);
+            }
             return new ResultTable(Protocol.readColumns(child.in), child.in, limits.resultBytes());
         });
     }

@@ -20,6 +20,7 @@ final class KernelLimits {
 
     private static final MethodHandle SETRLIMIT =
             function("setrlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
+    private static final MethodHandle NICE = function("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle GETPPID = function("getppid", FunctionDescriptor.of(JAVA_INT));
 
     private KernelLimits() {}
@@ -30,6 +31,15 @@ final class KernelLimits {
         set(RLIMIT_CORE, 0);
         set(RLIMIT_DATA, memoryBytes);
         set(RLIMIT_NOFILE, 0);
+    }
+
+    /** This thread, and those that it starts from now on, get about a tenth of a core that the node wants too. */
+    static void yieldCores() {
+        try {
+            int _ = (int) NICE.invokeExact(10);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /** The JDK would read it from a file. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * reply    END; or for a query its columns, rows, END. FAILED can stand in the place of anything but a value
  * columns  COLUMNS, their number, and each one's name and type
  * row      ROW, and a value for each column: a tag and its content
+ * BLOCKS   may come before a query's reply: a scan's number, its table's, and its columns'. The parent sends the
+ *          next blocks, each behind its length, or none at the end
  * FAILED   is followed by the kind's ordinal, the message and the position
  * </pre>
  *
@@ -36,6 +38,7 @@ final class Protocol {
     static final int END = 6;
     static final int FAILED = 7;
     static final int PLAN = 8;
+    static final int BLOCKS = 9;
 
     /** The limit on a length that the parent has written itself. */
     static final long TRUSTED = Integer.MAX_VALUE;

@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.DuckDbSessions;
-import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.answers.stored.ExpiredFinalException;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
@@ -34,6 +34,7 @@ public final class OneTimeSqlRunner {
 
     private final Schema schema;
     private final DuckDbSessions pool;
+    private final DuckDbSessions largePool;
     private final PartAnswerSource source;
     private final TableCatalog catalog;
     private final ReaderScope scope;
@@ -45,16 +46,28 @@ public final class OneTimeSqlRunner {
     /** @param catalog only the tables that are in the scope */
     public OneTimeSqlRunner(
             Schema schema, DuckDbSessions pool, PartAnswerSource source, TableCatalog catalog, ReaderScope scope) {
+        this(schema, pool, pool, source, catalog, scope);
+    }
+
+    /** @param largePool for questions that scan more than {@link DuckDbPool.Limits#ROWS_OF_ONE_THREAD} */
+    public OneTimeSqlRunner(
+            Schema schema,
+            DuckDbSessions pool,
+            DuckDbSessions largePool,
+            PartAnswerSource source,
+            TableCatalog catalog,
+            ReaderScope scope) {
         this.scope = scope;
         this.schema = schema;
         this.pool = pool;
+        this.largePool = largePool;
         this.source = source;
         this.catalog = catalog;
     }
 
     /** The same with those tables too. They come first. */
     public OneTimeSqlRunner offering(TableCatalog tables) {
-        return new OneTimeSqlRunner(schema, pool, source, tables.or(catalog), scope);
+        return new OneTimeSqlRunner(schema, pool, largePool, source, tables.or(catalog), scope);
     }
 
     /** How the question would be run, and its columns. It asks no site, and needs no limit on {@code ts}. */
@@ -109,17 +122,19 @@ public final class OneTimeSqlRunner {
         if (!cut.hasOuter()) {
             return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns(), parts);
         }
-        try (DuckDbSession session = pool.open(SiteDialectCheck.outerMillis(question.timeoutMillis()), isAbandoned)) {
-            result.tables().forEach(use -> session.load(tableOf(use, question)));
-            Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
+        try (var tables = new QuestionTables()) {
             for (QueryCutter.TableUse use : result.tables()) {
-                if (use.table() instanceof WindowTable windows) {
-                    answer = windows.coverageWhere(use.timeCondition(), session).addedTo(answer);
-                }
+                tables.add(use, question);
             }
-            boolean areTablesFinal =
-                    result.tables().stream().allMatch(use -> use.table().isFinal());
-            return new TypedAnswer(areTablesFinal ? answer : answer.notFinal(), cut.typedColumns(), parts);
+            long millis = SiteDialectCheck.outerMillis(question.timeoutMillis()) + tables.millisToScan();
+            try (DuckDbSession session = (tables.areLarge() ? largePool : pool).open(millis, isAbandoned)) {
+                tables.giveTo(session);
+                Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
+                return new TypedAnswer(tables.withTheirCoverage(answer, session), cut.typedColumns(), parts);
+            }
+        } catch (ExpiredFinalException _) {
+            throw new UnansweredException(
+                    UnansweredException.Reason.NOT_YET, "a window was deleted while it was read; ask again");
         }
     }
 
@@ -131,16 +146,6 @@ public final class OneTimeSqlRunner {
 
     private QueryPartFetcher fetcher(CutQuery cut, List<Plan> plans, BooleanSupplier isAbandoned) {
         return new QueryPartFetcher(schema, pool, source, new OuterSqlRunner(cut, plans), isAbandoned);
-    }
-
-    private static Table tableOf(QueryCutter.TableUse use, OneTimeQuestion question) {
-        return use.table()
-                .asTable(
-                        use.name(),
-                        LongStream.concat(use.from().stream(), question.from().stream())
-                                .max(),
-                        LongStream.concat(use.to().stream(), question.to().stream())
-                                .min());
     }
 
     private QueryCutter.Result cut(OneTimeQuestion question, long to, BooleanSupplier isAbandoned)

@@ -1,7 +1,6 @@
 package skycube.outer;
 
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
@@ -30,12 +29,9 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
 
     /** A site is covered up to its furthest position in any window, and is complete if it is so in all. */
     public WindowCoverageSum plus(WindowCoverageSum other) {
-        var bySite = new TreeMap<String, Coverage>();
-        Stream.concat(sites.stream(), other.sites.stream())
-                .forEach(site -> bySite.merge(site.site(), site, WindowCoverageSum::sum));
         return new WindowCoverageSum(
                 isExact && other.isExact,
-                List.copyOf(bySite.values()),
+                Coverage.sum(sites, other.sites),
                 union(missing, other.missing),
                 union(writtenOff, other.writtenOff));
     }
@@ -76,14 +72,6 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 && !site.dataLoss()
                 && site.silentProducers() == 0
                 && !site.keptFrom().isAnyAfter(answer.window().start());
-    }
-
-    private static Coverage sum(Coverage one, Coverage other) {
-        return CombinedPartCoverage.withMarksOf(
-                List.of(one, other),
-                Math.max(one.through(), other.through()),
-                one.complete() && other.complete(),
-                one.late() + other.late());
     }
 
     private static List<String> union(List<String> some, List<String> others) {

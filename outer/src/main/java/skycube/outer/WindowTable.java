@@ -1,14 +1,36 @@
 package skycube.outer;
 
+import java.util.List;
+import java.util.OptionalLong;
+import skycube.duckdb.BlockTable;
 import skycube.duckdb.DuckDbSession;
+import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableCatalog;
 
 /** A table whose rows are those of the answers for some windows. What these lack, an answer that reads them lacks too. */
 public interface WindowTable extends TableCatalog.Entry {
-    /**
-     * The coverage of those windows that have been read and pass the condition, whether they have rows or not.
-     *
-     * @param condition SQL over the {@link #columnsOfTime}
-     */
-    WindowCoverageSum coverageWhere(String condition, DuckDbSession session);
+    /** The windows that one question reads. */
+    interface Scan extends AutoCloseable {
+        BlockTable table() throws InterruptedException;
+
+        /** How many rows the hub must look at for one pass. */
+        long rowsToRead();
+
+        /** False if more time alone can change the rows. */
+        boolean isFinal();
+
+        /** The coverage of the windows that pass the question's condition on time, whether they have rows or not. */
+        WindowCoverageSum coverage(DuckDbSession session);
+
+        @Override
+        void close();
+    }
+
+    /** Finds the windows that start in that range. It needs no child for that. */
+    Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to) throws InterruptedException;
+
+    @Override
+    default Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to) {
+        throw new UnsupportedOperationException("it may be larger than any memory, so it is scanned and never loaded");
+    }
 }

@@ -39,6 +39,9 @@ public enum Feature {
      */
     CATALOG_BY_QUORUM(10),
 
+    /** A hub stores each list of sites once, and moves the finals of past hours into archives, which are sorted by their group columns. */
+    ARCHIVED_FINALS(10),
+
     /** No hub writes off one of three or more voters without a quorum, as release 0.3 could. So a quorum knows of every change of the fleet. */
     NO_OVERRIDE_OF_A_QUORUM(10),
 

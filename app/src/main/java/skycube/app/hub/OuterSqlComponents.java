@@ -19,6 +19,7 @@ import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
+import skycube.outer.hub.OuterFinalsArchiver;
 import skycube.outer.hub.OuterFinalsMaker;
 import skycube.outer.hub.SitesTable;
 import skycube.outer.hub.StandingAnswerService;
@@ -41,6 +42,7 @@ record OuterSqlComponents(
     static OuterSqlComponents of(HubCaller hubCaller) {
         var questions = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_QUESTIONS));
         var answers = new DuckDbPool(DuckDbPool.Limits.of(CHILDREN_FOR_STANDING_QUERIES));
+        var scans = new DuckDbPool(DuckDbPool.Limits.forLargeScans());
         var lookups = new Lookups(() -> hubCaller.ask((hub, _) -> hub.lookups()));
         var standing = new StandingAnswerService(
                 hubCaller.hub()::schema,
@@ -51,6 +53,7 @@ record OuterSqlComponents(
                 hubCaller.hub().derivedFinals(),
                 HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
         OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
+        new OuterFinalsArchiver(hubCaller, standing).start(hubCaller.hub().derivedFinals());
         var quotas = new QuotaEnforcer(
                 (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
         var sites = new HubPartSource(hubCaller);
@@ -63,6 +66,7 @@ record OuterSqlComponents(
             return new OneTimeSqlRunner(
                     hubCaller.hub().schema(),
                     questions.shareOf(scope.owner()),
+                    scans.shareOf(scope.owner()),
                     quotas.limiting(sites.shareOf(scope.owner(), waitsForMissing), scope),
                     tables,
                     scope);

@@ -144,6 +144,19 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     @Override
+    public byte @Nullable [] firstKeyFrom(byte[] prefix, byte[] from) {
+        try (var bound = new Slice(successor(stored(prefix)));
+                var reading = new ReadOptions().setIterateUpperBound(bound);
+                var entry = database.newIterator(reading)) {
+            entry.seek(stored(from));
+            entry.status();
+            return entry.isValid() ? Arrays.copyOfRange(entry.key(), 1, entry.key().length) : null;
+        } catch (RocksDBException e) {
+            throw reported(e);
+        }
+    }
+
+    @Override
     public synchronized void write(List<Change> changes) {
         if (changes.isEmpty()) {
             return;

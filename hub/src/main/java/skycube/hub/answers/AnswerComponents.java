@@ -22,8 +22,11 @@ import skycube.hub.answers.reading.AnswerReader;
 import skycube.hub.answers.reading.WindowExpiry;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.FinalsArchiver;
+import skycube.hub.answers.stored.KeptPlansSweeper;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
+import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.answers.windows.WatchedPlans;
 import skycube.hub.answers.windows.WindowBacklog;
@@ -42,6 +45,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.WindowCounts;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
+import skycube.sql.Plan;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
@@ -63,6 +67,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     private final WindowStore windowStore;
     private final SharedPlans sharedPlans;
     private final WindowExpiry expiry;
+    private final FinalsArchiver archiver;
     private final FinalPublisher publisher;
     private final Evaluator evaluator;
     private final LargeFinals largeFinals;
@@ -92,7 +97,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         SiteOrders orders = links.sites()::ordersTo;
         var budget = new EvaluationBudget(parts.capacity());
         clock = new AnswerClock(links.sites().time(), this::onTimeCorrected);
-        finals = new FinalAnswerStore(parts.store());
+        finals = new FinalAnswerStore(store, parts.capacity());
         this.windowStore = windowStore;
         SyncedWindows ledger = windowStore.synced();
         sharedPlans =
@@ -100,7 +105,9 @@ public final class AnswerComponents implements AnswerMessageListener {
         knowledge = new HubKnowledgeTracker(parts.draft(), links, claims.sent());
         var lossNotes = new CountedLossNotes(finals);
         publisher = new FinalPublisher(links, finals, claims);
-        expiry = new WindowExpiry(sharedPlans, finals, links, knowledge::fleet);
+        expiry = new WindowExpiry(
+                sharedPlans, finals, new KeptPlansSweeper(store, finals, workerPool), links, knowledge::fleet);
+        archiver = new FinalsArchiver(store, finals, workerPool, parts.capacity(), this::standingPlans);
         copies = new PeerCopyCoordinator(parts, windowStore, links, finals, publisher);
         var sitesFinder = new WindowSitesFinder(ledger, links.sites().keptFields());
         long heapBytes = parts.capacity().heapBytes();
@@ -135,6 +142,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         largeFinals.abandonAfter(next.firstDifferenceFrom(fleet));
         windowStore.setPacking(!next.isDraft() && Feature.PACKED_WINDOW_ENTRIES.isOnIn(next));
         knowledge.onFleet(next);
+        finals.setWritesArchives(!next.isDraft() && Feature.ARCHIVED_FINALS.isOnIn(next));
         publisher.onFleetChanged();
         copies.onFleet(next);
 
@@ -311,6 +319,14 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans.all().forEach(sharedPlan -> sharedPlan.onTimeCorrected(time));
     }
 
+    private List<Plan> standingPlans() {
+        return sharedPlans.all().stream()
+                .filter(shared -> shared.queries().stream()
+                        .anyMatch(query -> !query.definition().isLookBack()))
+                .map(SharedPlan::plan)
+                .toList();
+    }
+
     private boolean isFinalVetoed(PendingAnswer pending) {
         return ShowPolicy.vetoOnFinal(pending, knowledge.current()).isPresent();
     }
@@ -321,6 +337,8 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans.saveProgress();
         needs.refresh(time);
         publisher.tidy();
+        archiver.poll(time);
+        expiry.expireByOwnKeeps();
         costly.forgetOld(now);
         largeFinals.tidy(now);
         upkeep.discardUnneeded(time, now);

@@ -1,8 +1,11 @@
 package skycube.hub.model;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
@@ -192,6 +195,37 @@ public record Answer(
 
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
             this(site, through, complete, late, degradedBy, false, 0);
+        }
+
+        /** What two lists of other windows cover together, ordered by site. */
+        public static List<Coverage> sum(List<Coverage> some, List<Coverage> others) {
+            var all = new ArrayList<>(some);
+            all.addAll(others);
+            all.sort(Comparator.comparing(Coverage::site));
+            var sum = new ArrayList<Coverage>();
+            for (Coverage next : all) {
+                sum.add(
+                        !sum.isEmpty() && sum.getLast().site.equals(next.site)
+                                ? sum.removeLast().plus(next)
+                                : next);
+            }
+            return sum;
+        }
+
+        /** The site is covered up to its furthest position, is complete if it is so in both, and has the marks of both. */
+        public Coverage plus(Coverage other) {
+            return new Coverage(
+                    site,
+                    Math.max(through, other.through),
+                    complete && other.complete,
+                    late + other.late,
+                    other.degradedBy.isEmpty()
+                            ? degradedBy
+                            : Stream.concat(degradedBy.stream(), other.degradedBy.stream())
+                                    .collect(Collectors.toUnmodifiableSet()),
+                    dataLoss || other.dataLoss,
+                    Math.max(silentProducers, other.silentProducers),
+                    other.keptFrom.isEmpty() ? keptFrom : keptFrom.with(other.keptFrom));
         }
     }
 }

@@ -1,6 +1,8 @@
 package skycube.hub.model;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,13 @@ public interface Store {
 
     /** Visits the entries whose keys begin so, in order. */
     void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
+
+    /** The first key that begins so and is not before {@code from}, if there is one. */
+    default byte @Nullable [] firstKeyFrom(byte[] prefix, byte[] from) {
+        var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        scan(prefix, (key, _) -> keys.add(key));
+        return keys.ceiling(from);
+    }
 
     /**
      * Applies the changes in order, all or none. A crash may lose the newest writes since {@link #sync}, but leaves no

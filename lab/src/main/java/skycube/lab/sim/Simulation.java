@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +64,9 @@ public final class Simulation {
                 .toList();
         if (!scenario.actions().isEmpty()) {
             regionDoubts.forEach(world.network()::addTap);
+        }
+        if (scenario.seed() % 2 == 1) {
+            world.hubs().forEach(hub -> hub.archiveEvery(Duration.ofSeconds(10 + scenario.seed() % 60)));
         }
         world.sites().forEach(this::addProducer);
         this.operators = IntStream.range(0, scenario.queries().size())

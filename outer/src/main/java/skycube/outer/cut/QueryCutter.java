@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skycube.cube.Schema;
 import skycube.cube.View;
+import skycube.cube.columns.KeyFilter;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.TypedColumn;
@@ -46,9 +47,17 @@ public final class QueryCutter {
     /**
      * @param from no row with an earlier time is needed. Likewise none from {@code to} on
      * @param timeCondition SQL over the table's {@link TableCatalog.Entry#columnsOfTime}, which every needed row passes
+     * @param keyFilter the same for its {@link TableCatalog.Entry#keyColumns}
+     * @param wantsOnlyFinals whether its column {@code final} is true in every needed row
      */
     public record TableUse(
-            TableName name, TableCatalog.Entry table, OptionalLong from, OptionalLong to, String timeCondition) {}
+            TableName name,
+            TableCatalog.Entry table,
+            OptionalLong from,
+            OptionalLong to,
+            String timeCondition,
+            KeyFilter keyFilter,
+            boolean wantsOnlyFinals) {}
 
     private static final int MAX_CHARACTERS = 65_536;
     private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
@@ -157,7 +166,9 @@ public final class QueryCutter {
                 table,
                 times.from() == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(times.from()),
                 times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()),
-                needs.conditionOn(table.columnsOfTime(), query));
+                needs.conditionOn(table.columnsOfTime(), query),
+                needs.filterOn(table.keyColumns(), query),
+                needs.requires("final", query));
     }
 
     private void createEmptyTables() {

@@ -13,6 +13,9 @@ import skycube.duckdb.TypedColumn;
 /** The tables that a query may read besides the records. */
 public interface TableCatalog {
 
+    /** @param place by which a {@code KeyFilter} names it */
+    record KeyColumn(int place, String type) {}
+
     /** A table that the outer SQL may read. */
     interface Entry {
         List<TypedColumn> columns();
@@ -32,6 +35,11 @@ public interface TableCatalog {
         /** The columns that are the same in all rows of one time. */
         default Set<String> columnsOfTime() {
             return timeColumns().keySet();
+        }
+
+        /** By their names in lower case, the columns by which it can skip rows. */
+        default Map<String, KeyColumn> keyColumns() {
+            return Map.of();
         }
 
         /** Once its rows have been read: false if more time alone can change them. */

@@ -19,12 +19,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skycube.cube.columns.KeyFilter;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /**
- * Finds the times that a query needs of a table with {@linkplain TableCatalog.Entry#timeColumns time columns}, from the WHERE
+ * Finds the times and the keys that a query needs of a table, from the WHERE
  * right above each read of it. A chart of the last hour then loads an hour, and not all that is kept.
  */
 record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<String, Long> columns) {
@@ -36,6 +37,24 @@ record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<Stri
                 .map(this::limitsOf)
                 .reduce(RecordPredicate.Times::or)
                 .orElse(RecordPredicate.Times.ALL);
+    }
+
+    /** A test of those columns, which every row passes that the query needs. */
+    KeyFilter filterOn(Map<String, TableCatalog.KeyColumn> keys, JsonNode query) {
+        List<KeyFilter> filters = readsIn(query).stream()
+                .map(read ->
+                        new KeyFilterFinder(syntax, keys, node -> ownColumn(node, read.table())).allOf(read.terms()))
+                .toList();
+        return filters.isEmpty() ? KeyFilter.ALL : new KeyFilter.Or(filters);
+    }
+
+    /** Whether the query needs only rows in which that boolean column is true. */
+    boolean requires(String column, JsonNode query) {
+        List<Read> reads = readsIn(query);
+        return !reads.isEmpty()
+                && reads.stream()
+                        .allMatch(read -> read.terms().stream()
+                                .anyMatch(term -> ownColumn(term, read.table()).equals(column)));
     }
 
     /** SQL over those of the table's columns, which every row passes that the query needs. */

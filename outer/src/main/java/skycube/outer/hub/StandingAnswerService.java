@@ -70,6 +70,7 @@ public final class StandingAnswerService {
     private final OuterEvaluator evaluator;
     private final OutdatedPartRenewer renewer;
     private final OldCutCheck oldCuts;
+    private final ScanMemory scanMemory;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
@@ -92,6 +93,7 @@ public final class StandingAnswerService {
         this.lookups = lookups;
         this.cutting = cutting;
         oldCuts = new OldCutCheck(schema, lookups, running);
+        scanMemory = new ScanMemory(cacheBytes);
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
                 running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);
@@ -249,6 +251,10 @@ public final class StandingAnswerService {
         }
         CompiledQuery known = compile(query);
         return evaluator.answer(known, renewer.renew(known.plans(), parts));
+    }
+
+    ScanMemory scanMemory() {
+        return scanMemory;
     }
 
     public CompiledQuery compile(QueryDefinition query) {

@@ -151,7 +151,7 @@ public final class FinalsCopier {
             copies.remove(copy.key); // This hub has made it meanwhile, and a final answer is never written over.
             return;
         }
-        if (bytes.length > 0 && isBeingAssembled(copy)) {
+        if (bytes.length > 0 && isBeingAssembled(copy.sharedPlan, copy.key.window)) {
             return;
         }
         boolean isHeading = copy.part == 0 && bytes.length > 0;
@@ -185,7 +185,7 @@ public final class FinalsCopier {
         copies.values()
                 .removeIf(copy -> isLost(copy, now)
                         || copy.sharedPlan.queries().isEmpty()
-                        || (copy.part > 0 && isBeingAssembled(copy)));
+                        || (copy.part > 0 && isBeingAssembled(copy.sharedPlan, copy.key.window)));
         replyTimes.removeIf(time -> now.since(time) > RATE_MILLIS);
         serveRequests(now);
         return outcomes;
@@ -247,8 +247,8 @@ public final class FinalsCopier {
     }
 
     /** An earlier version may have cut the other hub's answer into other parts, which must not mix with this hub's own. */
-    private static boolean isBeingAssembled(Copy copy) {
-        return copy.sharedPlan.pendingAnswers().get(copy.key.window) instanceof PendingAnswer pending
+    static boolean isBeingAssembled(SharedPlan sharedPlan, Span window) {
+        return sharedPlan.pendingAnswers().get(window) instanceof PendingAnswer pending
                 && pending.merge().isUnderWay();
     }
 

@@ -26,7 +26,7 @@ import skycube.wire.Session;
 /**
  * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
  * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no window, so it needs no site,
- * and little memory. It also copies the finals in the hours that the {@link OldFinalsExchange} names.
+ * and little memory. Before that, the {@link ArchiveCopier} fetches what it can in bulk. It also copies the finals in the hours that the {@link OldFinalsExchange} names.
  *
  * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.
  *
@@ -65,6 +65,7 @@ public final class FinalsRecovery {
     private final Store store;
     private final FinalAnswerStore finals;
     private final FinalsCopier copier;
+    private final ArchiveCopier archives;
     private final LinkState links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
@@ -90,7 +91,8 @@ public final class FinalsRecovery {
     /** The last session for which the walks have ended. */
     private @Nullable Session finishedOn;
 
-    FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, LinkState links) {
+    FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, ArchiveCopier archives, LinkState links) {
+        this.archives = archives;
         this.store = store;
         this.finals = finals;
         this.copier = copier;
@@ -154,7 +156,7 @@ public final class FinalsRecovery {
 
     void onCopyEnded(FinalsCopier.Outcome outcome) {
         boolean wasWanted = unanswered.remove(new Wanted(outcome.sharedPlan(), outcome.window()));
-        if (wasWanted && outcome.isCopied() && isUnfinished && !hasReason) {
+        if ((wasWanted || archives.isUnderWay()) && outcome.isCopied() && isUnfinished && !hasReason) {
             noteReason();
         }
     }
@@ -181,7 +183,9 @@ public final class FinalsRecovery {
             oldFinals.takeUnchecked().ifPresent(start -> walkHour(start, queries));
         }
         askAgain(now);
-        walk(now);
+        if (!archives.isUnderWay()) {
+            walk(now);
+        }
         boolean isOnlyHub = links.peer().name().isEmpty();
 
         if (isUnfinished && (isOnlyHub || hasNothingLeft(queries, now))) {
@@ -204,7 +208,16 @@ public final class FinalsRecovery {
             if (!query.definition().isLookBack()) {
                 WindowSeries kept = query.keptWindows(sealedFor(query));
                 walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.neededFrom()), time));
+                askForArchives(walks.getLast());
             }
+        }
+    }
+
+    /** A hub that has missed less than an hour has missed no whole archive. */
+    private void askForArchives(Walk walk) {
+        WindowSeries windows = walk.windows;
+        if (begunOn != null && (isKnownToLack || walk.newest - windows.first() > FinalAnswerStore.HOUR_MILLIS)) {
+            archives.add(walk.query.sharedPlan(), windows.window(windows.first()), windows.window(walk.newest));
         }
     }
 
@@ -240,8 +253,7 @@ public final class FinalsRecovery {
     }
 
     private long pastRetentionBy(LiveQueryState query) {
-        return Math.max(sealedFor(query), query.definition().createdAt())
-                - query.sharedPlan().finalsMillis();
+        return Math.max(sealedFor(query), query.definition().createdAt()) - query.keptMillis();
     }
 
     /** A hub that hears no site has no seal, but the other hub tells it how far finals have expired. */
@@ -303,6 +315,7 @@ public final class FinalsRecovery {
 
     private void dropWalks() {
         isUnfinished = false;
+        archives.abandonAll();
         walks.clear();
         unanswered.clear();
     }

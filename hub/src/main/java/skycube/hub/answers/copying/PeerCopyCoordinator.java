@@ -5,6 +5,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.hub.answers.finals.FinalPublisher;
 import skycube.hub.answers.revisions.AnswerVersion;
+import skycube.hub.answers.stored.ArchiveTransfer;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
@@ -23,6 +24,7 @@ import skycube.wire.Message;
 public final class PeerCopyCoordinator {
     private final FinalAnswerStore finals;
     private final FinalsCopier copier;
+    private final ArchiveCopier archives;
     private final SiteTotalsCopier totalsCopier;
     private final FinalsRecovery recovery;
     private final FinalPublisher publisher;
@@ -38,7 +40,8 @@ public final class PeerCopyCoordinator {
         copier = new FinalsCopier(finals, links.peer());
         totalsCopier =
                 new SiteTotalsCopier(windowStore, links.peer(), parts.capacity().heapBytes());
-        recovery = new FinalsRecovery(parts.store(), finals, copier, links);
+        archives = new ArchiveCopier(finals, new ArchiveTransfer(parts.store(), finals), links.peer());
+        recovery = new FinalsRecovery(parts.store(), finals, copier, archives, links);
     }
 
     public FinalsCopier finals() {
@@ -55,11 +58,14 @@ public final class PeerCopyCoordinator {
 
     public void onFleet(Fleet next) {
         copier.onFleet(next);
+        archives.onFleet(next);
         totalsCopier.onFleetChanged();
     }
 
     public void onPeerMessage(Message message, Now now) {
         switch (message) {
+            case FinalWanted wanted when ArchiveCopier.isOfArchives(wanted.part()) -> archives.onWanted(wanted);
+            case FinalPart part when ArchiveCopier.isOfArchives(part.part()) -> archives.onPart(part, now);
             case FinalWanted wanted -> copier.onWanted(wanted);
             case FinalPart part -> copier.onPart(part, now);
 
@@ -76,6 +82,7 @@ public final class PeerCopyCoordinator {
     public void poll(Consumer<WindowStore.News> onNews, Now now) {
         totalsCopier.poll(onNews, now);
         copier.poll(now).forEach(this::onCopyEnded);
+        archives.poll(now).forEach(this::onCopyEnded);
     }
 
     private void onCopyEnded(FinalsCopier.Outcome outcome) {

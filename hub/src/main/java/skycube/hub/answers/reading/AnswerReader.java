@@ -13,6 +13,7 @@ import skycube.hub.answers.policy.AnswerClock;
 import skycube.hub.answers.revisions.AnswerProvenance;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlans;
@@ -74,6 +75,17 @@ public final class AnswerReader {
                 .mapToLong(LiveQueryState::ownFinalsFrom)
                 .filter(start -> start != Long.MAX_VALUE)
                 .min();
+    }
+
+    public Optional<StoredHistory> storedHistory(QueryDefinition definition) {
+        return sharedPlans.query(definition).map(expiry::historyOf);
+    }
+
+    public boolean isParked(QueryDefinition definition, long start) {
+        return sharedPlans
+                .query(definition)
+                .filter(query -> query.hasParked(definition.windows().window(start)))
+                .isPresent();
     }
 
     /** Any thread may call it. */

@@ -1,13 +1,17 @@
 package skycube.hub.answers.reading;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.KeptPlansSweeper;
+import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
@@ -44,18 +48,21 @@ public final class WindowExpiry {
 
     private final SharedPlans sharedPlans;
     private final FinalAnswerStore finals;
+    private final KeptPlansSweeper sweeper;
     private final LinkState links;
     private final Supplier<HubKnowledge.FleetView> fleetView;
 
     public WindowExpiry(
             SharedPlans sharedPlans,
             FinalAnswerStore finals,
+            KeptPlansSweeper sweeper,
             LinkState links,
             Supplier<HubKnowledge.FleetView> fleetView) {
         this.fleetView = fleetView;
 
         this.sharedPlans = sharedPlans;
         this.finals = finals;
+        this.sweeper = sweeper;
         this.links = links;
     }
 
@@ -76,8 +83,8 @@ public final class WindowExpiry {
         boolean isTooOld = !query.sharedPlan().pendingAnswers().containsKey(window)
                 && !query.hasParked(window)
                 && query.expiresAt(window) <= sealed();
-        if (isTooOld && (window.end() <= query.expiredBy() || knowsRetention())) {
-            return Optional.of(tooOld(query.sharedPlan()));
+        if (isTooOld && (window.end() <= query.expiredBy() || query.hasOwnKeep() || knowsRetention())) {
+            return Optional.of(tooOld(query.keptMillis()));
         }
         if (isTooOld && !finals.has(query.sharedPlan().plan().fingerprint(), window) && !query.hasGivenUp(window)) {
             return Optional.of(IN_DOUBT);
@@ -95,7 +102,7 @@ public final class WindowExpiry {
         long time = query.keepsAllAt(sealed())
                 ? Math.min(sealed(), query.definition().createdAt()) - earlyMillis
                 : sealed();
-        return Math.max(time - query.sharedPlan().finalsMillis(), query.expiredBy());
+        return Math.max(time - query.keptMillis(), query.expiredBy());
     }
 
     /**
@@ -135,12 +142,42 @@ public final class WindowExpiry {
 
     /** Deletes some of the finals that have outlived that retention. */
     public void tidy(long finalsMillis, HubKnowledge hub) {
-        sharedPlans.all().forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, hub), tooOld(sharedPlan)));
+        sharedPlans
+                .all()
+                .forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, hub), tooOld(sharedPlan.finalsMillis())));
         // A window that is still owed has had no final to delete, and a longer retention may yet save it.
         links.sites().time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
         // Only what is noted as expired may go, or a longer retention would have it made again.
-        finals.expire(
-                Math.min(sealed(), links.sites().time().expiredBy() + finalsMillis), finalsMillis, this::neededUntil);
+        long time = Math.min(sealed(), links.sites().time().expiredBy() + finalsMillis);
+        long wholeHoursBy = withOwnKeep()
+                .mapToLong(
+                        query -> Math.max(query.expiredBy(), query.firstWindow().end() - 1))
+                .reduce(time - finalsMillis, Math::min);
+        finals.expire(time, time - wholeHoursBy, this::neededUntil);
+        if (withOwnKeep().findAny().isPresent()) {
+            var expiredByPlan = new HashMap<Long, Long>();
+            sharedPlans
+                    .queries()
+                    .forEach(query -> expiredByPlan.merge(
+                            query.sharedPlan().plan().fingerprint(),
+                            query.hasOwnKeep() ? query.expiredBy() : time - finalsMillis,
+                            Math::min));
+            sweeper.poll(expiredByPlan, time - finalsMillis);
+        }
+    }
+
+    /** Lets the windows of queries with a keep of their own expire. No change of the fleet can lengthen that. */
+    public void expireByOwnKeeps() {
+        withOwnKeep().forEach(query -> query.expireByOwnKeep(sealed()));
+    }
+
+    /** See {@link StoredHistory}. */
+    StoredHistory historyOf(LiveQueryState query) {
+        return query.storedHistory(sealed());
+    }
+
+    private Stream<LiveQueryState> withOwnKeep() {
+        return sharedPlans.queries().stream().filter(LiveQueryState::hasOwnKeep);
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
@@ -200,7 +237,7 @@ public final class WindowExpiry {
         return links.sites().time().sealed();
     }
 
-    private static AnswerReply.Expired tooOld(SharedPlan sharedPlan) {
-        return new AnswerReply.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
+    private static AnswerReply.Expired tooOld(long keptMillis) {
+        return new AnswerReply.Expired("final answers are kept for " + keptMillis + " ms");
     }
 }

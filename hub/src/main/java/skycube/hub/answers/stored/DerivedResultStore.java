@@ -1,8 +1,10 @@
 package skycube.hub.answers.stored;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -25,16 +27,29 @@ public final class DerivedResultStore implements ResultStore {
     /** More than this beside one answer is not copied, so the other hub computes it again. */
     private static final int MAX_COPIED_BYTES = 16 << 20;
 
+    private final Store store;
     private final FinalAnswerStore finals;
     private volatile ObjLongConsumer<Span> listener = (_, _) -> {};
 
-    DerivedResultStore(FinalAnswerStore finals) {
+    private volatile LongConsumer archiveListener = _ -> {};
+
+    DerivedResultStore(Store store, FinalAnswerStore finals) {
+        this.store = store;
         this.finals = finals;
     }
 
     /** The hub's thread tells the listener the window and the plan's fingerprint of each final answer that it has made or copied. */
     public void onNewFinal(ObjLongConsumer<Span> newListener) {
         listener = newListener;
+    }
+
+    /** The hub's thread tells the listener the number of each hour whose finals it has archived. */
+    public void onArchivedHour(LongConsumer newListener) {
+        archiveListener = newListener;
+    }
+
+    void announceArchived(long hour) {
+        archiveListener.accept(hour);
     }
 
     /** The plan's final answer, if the hub has it. It does not name the sites that are written off. */
@@ -44,14 +59,14 @@ public final class DerivedResultStore implements ResultStore {
 
     @Override
     public Optional<List<byte[]>> get(Address address) {
-        byte[] first = finals.derivedBlock(address, 0);
+        byte[] first = store.get(keyOf(address, 0));
         if (first == null) {
             return Optional.empty();
         }
         var in = new ByteReader(first);
         long further = in.varint();
         var blocks = new ArrayList<>(List.of(in.bytes()));
-        while (blocks.size() <= further && finals.derivedBlock(address, blocks.size()) instanceof byte[] block) {
+        while (blocks.size() <= further && store.get(keyOf(address, blocks.size())) instanceof byte[] block) {
             blocks.add(block);
         }
         return blocks.size() > further ? Optional.of(blocks) : Optional.empty();
@@ -60,9 +75,9 @@ public final class DerivedResultStore implements ResultStore {
     @Override
     public void put(Address address, List<byte[]> blocks) {
         for (int block = 1; block < blocks.size(); block++) {
-            finals.putDerivedBlock(address, block, blocks.get(block));
+            putBlock(address, block, blocks.get(block));
         }
-        finals.putDerivedBlock(
+        putBlock(
                 address,
                 0,
                 new ByteWriter()
@@ -74,9 +89,10 @@ public final class DerivedResultStore implements ResultStore {
     /** All blocks beside that answer, for the other hub: for each, the end of its key and its bytes. It is empty if there are none, or too many. */
     public byte[] export(long plan, Span window) {
         var out = new ByteWriter();
-        finals.scanDerived(plan, window, (keyEnd, block) -> {
+        byte[] prefix = FinalKeys.part(plan, window, FinalKeys.DERIVED);
+        store.scan(prefix, (key, block) -> {
             if (out.size() <= MAX_COPIED_BYTES) {
-                out.bytes(keyEnd).bytes(block);
+                out.bytes(Arrays.copyOfRange(key, prefix.length, key.length)).bytes(block);
             }
         });
         return out.size() <= MAX_COPIED_BYTES ? out.toArray() : new byte[0];
@@ -84,14 +100,31 @@ public final class DerivedResultStore implements ResultStore {
 
     /** Stores the other hub's {@link #export} in one write. This hub must lack that answer, and so cannot have shown a result of it. */
     public void adopt(long plan, Span window, byte[] exported) {
+        finals.put(window, adoptionOf(plan, window, exported));
+    }
+
+    static List<Store.Change> adoptionOf(long plan, Span window, byte[] exported) {
         var blocks = new ArrayList<Store.Change>();
         for (var in = new ByteReader(exported); in.remaining() > 0; ) {
-            blocks.add(new Store.Put(FinalAnswerStore.derivedKey(plan, window, in.bytes()), in.bytes()));
+            byte[] keyEnd = in.bytes();
+            ByteWriter key = FinalKeys.ofPart(plan, window, FinalKeys.DERIVED).raw(keyEnd, 0, keyEnd.length);
+            blocks.add(new Store.Put(key.toArray(), in.bytes()));
         }
-        finals.put(window, blocks);
+        return blocks;
     }
 
     public void announce(long plan, Span window) {
         listener.accept(window, plan);
+    }
+
+    private void putBlock(Address address, int block, byte[] bytes) {
+        finals.put(address.window(), List.of(new Store.Put(keyOf(address, block), bytes)));
+    }
+
+    private static byte[] keyOf(Address address, int block) {
+        return FinalKeys.ofPart(address.plan(), address.window(), FinalKeys.DERIVED)
+                .fixed(address.name())
+                .fixed(block)
+                .toArray();
     }
 }

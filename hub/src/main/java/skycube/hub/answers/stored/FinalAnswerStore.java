@@ -1,6 +1,6 @@
 package skycube.hub.answers.stored;
 
-import static java.util.Objects.requireNonNull;
+import static skycube.hub.answers.stored.FinalKeys.hourOf;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,53 +8,54 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.hub.answers.revisions.AnswerProvenance;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
-import skycube.hub.model.ResultStore;
+import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
-import skycube.hub.model.StoreTable;
 import skycube.sql.DiskBlockRows;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 
 /**
- * Final answers on disk, by plan and window. Part 0 is the heading and is written last, so an answer is there whole or
- * not at all. Safe for any thread.
- *
- * <pre>
- * key     'f', the hour of the window's end, plan, start, end, part
- * part 0  the heading of {@link FinalStorageFormat}
- * part n  its rows
- * part -1 what {@code ChangedWindowPolicy} has noted of the window, which thereby expires with the answer
- * part -2 followed by a query's id, and with no value: that query has given the window up
- * part -3 followed by a name and a number: a block of {@link DerivedResultStore}
- * </pre>
+ * Final answers on disk, by plan and window. A final is written in parts. Part 0 is the heading and is written last, so an answer is there
+ * whole or not at all. Later one write moves it into an {@link Archive}, from which every part reads the same. {@link FinalKeys} has the
+ * keys. Safe for any thread.
  */
 public final class FinalAnswerStore {
     public static final long HOUR_MILLIS = 3_600_000;
 
-    private static final StoreTable TABLE = StoreTable.FINALS;
-    private static final int NOTE = -1;
-    private static final int GIVEN_UP = -2;
-    private static final int DERIVED = -3;
-
     private final Store store;
     private final FinalsExpiry expiry;
-    private final DerivedResultStore derived = new DerivedResultStore(this);
+    private final SiteLists siteLists;
+    private final Archives archives;
+    private final DerivedResultStore derived;
+    private final long archiveBytes;
+    private volatile boolean writesArchives;
 
     public FinalAnswerStore(Store store) {
+        this(store, HubCapacity.USUAL);
+    }
+
+    public FinalAnswerStore(Store store, HubCapacity capacity) {
         this.store = store;
         expiry = new FinalsExpiry(store);
+        siteLists = new SiteLists(store);
+        archiveBytes = capacity.archiveBytes();
+        archives = new Archives(store, archiveBytes);
+        derived = new DerivedResultStore(store, this);
+    }
+
+    /** Until the fleet has confirmed {@code Feature.ARCHIVED_FINALS}, it writes only what the last release can read. */
+    public void setWritesArchives(boolean isConfirmed) {
+        writesArchives = isConfirmed;
     }
 
     /** No stored answer has a window that ends later.  */
@@ -68,47 +69,44 @@ public final class FinalAnswerStore {
     }
 
     public boolean has(long plan, Span window) {
-        return part(plan, window, 0) != null;
+        return store.get(FinalKeys.part(plan, window, FinalKeys.HEADING)) != null
+                || archives.with(plan, window).isPresent();
     }
 
+    /** That part as it was written. The archive is tried second, since a final moves only in that direction. */
     public byte @Nullable [] part(long plan, Span window, int part) {
-        return store.get(key(plan, window, part));
+        byte[] single = store.get(FinalKeys.part(plan, window, part));
+        if (single != null) {
+            return part == FinalKeys.HEADING ? siteLists.expand(hourOf(window), single) : single;
+        }
+        try {
+            return archives.with(plan, window)
+                    .map(archive -> archivedPart(archive, window, part))
+                    .orElse(null);
+        } catch (ExpiredFinalException _) {
+            return null;
+        }
     }
 
     public void putPart(long plan, Span window, int part, byte[] bytes) {
-
-        expiry.write(hourOf(window), List.of(new Store.Put(key(plan, window, part), bytes)));
+        put(window, List.of(new Store.Put(FinalKeys.part(plan, window, part), bytes)));
     }
 
     public byte @Nullable [] note(long plan, Span window) {
-        return part(plan, window, NOTE);
+        return store.get(FinalKeys.part(plan, window, FinalKeys.NOTE));
     }
 
     public void putNote(long plan, Span window, byte[] note) {
-        putPart(plan, window, NOTE, note);
+        putPart(plan, window, FinalKeys.NOTE, note);
     }
 
     public DerivedResultStore derived() {
         return derived;
     }
 
-    byte @Nullable [] derivedBlock(ResultStore.Address address, int block) {
-        return store.get(derivedKey(address, block));
-    }
-
-    /** Visits the blocks that lie beside that answer, each with the end of its key. */
-    void scanDerived(long plan, Span window, BiConsumer<byte[], byte[]> visitor) {
-        byte[] prefix = key(plan, window, DERIVED);
-        store.scan(prefix, (key, block) -> visitor.accept(Arrays.copyOfRange(key, prefix.length, key.length), block));
-    }
-
-    void putDerivedBlock(ResultStore.Address address, int block, byte[] bytes) {
-        expiry.write(hourOf(address.window()), List.of(new Store.Put(derivedKey(address, block), bytes)));
-    }
-
     /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
     public void putGivenUp(long plan, Span window, long query) {
-        expiry.write(hourOf(window), List.of(new Store.Put(givenUpKey(plan, window, query), new byte[0])));
+        put(window, List.of(new Store.Put(givenUpKey(plan, window, query), new byte[0])));
     }
 
     /**
@@ -117,9 +115,11 @@ public final class FinalAnswerStore {
      * copied again, and a note that outlasted it in a crash would stay for good.
      */
     public void putCopiedHeading(long plan, Span window, byte[] heading) {
-        expiry.write(
-                hourOf(window),
-                List.of(new Store.Delete(key(plan, window, GIVEN_UP)), new Store.Put(key(plan, window, 0), heading)));
+        put(
+                window,
+                List.of(
+                        new Store.Delete(FinalKeys.part(plan, window, FinalKeys.GIVEN_UP)),
+                        new Store.Put(FinalKeys.part(plan, window, FinalKeys.HEADING), heading)));
     }
 
     public boolean isGivenUp(long plan, Span window, long query) {
@@ -153,31 +153,42 @@ public final class FinalAnswerStore {
     public void deleteEndingAfter(long time) {
         long hour = Math.floorDiv(time, HOUR_MILLIS);
         var changes = new ArrayList<Store.Change>();
-        store.scan(prefixOf(hour).toArray(), (key, _) -> {
-            if (windowIn(key).end() > time) {
-                changes.add(new Store.Remove(key));
+        synchronized (expiry) {
+            for (OptionalLong plan = FinalKeys.planAfter(store, hour, OptionalLong.empty());
+                    plan.isPresent();
+                    plan = FinalKeys.planAfter(store, hour, plan)) {
+                addDeletions(hour, plan.getAsLong(), window -> window.end() > time, changes);
+                changes.add(new Store.Delete(
+                        FinalKeys.ofDerivedArchives(hour, plan.getAsLong()).toArray()));
             }
-        });
-        while (expiry.firstHourFrom(hour + 1).orElse(null) instanceof Long later) {
-            hour = later;
-            changes.add(new Store.Delete(prefixOf(hour).toArray()));
+            while (expiry.firstHourFrom(hour + 1).orElse(null) instanceof Long later) {
+                hour = later;
+                changes.add(new Store.Delete(FinalKeys.ofHour(hour).toArray()));
+            }
+            store.write(changes);
         }
-        store.write(changes);
     }
 
     /** Deletes all that is stored of those of the plan's windows that end at that time or later, and pass the test. */
     public void deleteWhere(long plan, long from, Predicate<Span> isToGo) {
         var changes = new ArrayList<Store.Change>();
         long next = Math.floorDiv(from, HOUR_MILLIS);
-        while (expiry.firstHourFrom(next).orElse(null) instanceof Long hour) {
-            store.scan(prefixOf(hour).fixed(plan).toArray(), (key, _) -> {
-                if (isToGo.test(windowIn(key))) {
-                    changes.add(new Store.Remove(key));
-                }
-            });
-            next = hour + 1;
+        synchronized (expiry) {
+            while (expiry.firstHourFrom(next).orElse(null) instanceof Long hour) {
+                addDeletions(hour, plan, isToGo, changes);
+                next = hour + 1;
+            }
+            store.write(changes);
         }
-        store.write(changes);
+    }
+
+    private void addDeletions(long hour, long plan, Predicate<Span> isToGo, List<Store.Change> changes) {
+        store.scan(FinalKeys.ofWindows(hour, plan), (key, _) -> {
+            if (isToGo.test(FinalKeys.windowIn(key).orElseThrow().window())) {
+                changes.add(new Store.Remove(key));
+            }
+        });
+        changes.addAll(archives.deleting(hour, plan, isToGo));
     }
 
     /** The parts of a whole answer, with the heading last. */
@@ -192,8 +203,10 @@ public final class FinalAnswerStore {
     }
 
     public void put(Span window, List<Store.Change> encoded) {
-
-        expiry.write(hourOf(window), encoded);
+        long hour = hourOf(window);
+        synchronized (expiry) {
+            expiry.write(hour, writesArchives ? siteLists.shorten(hour, encoded) : encoded);
+        }
     }
 
     /** Call it before an answer is shown. After a crash the fleet may change before the window store has given it again. */
@@ -271,11 +284,63 @@ public final class FinalAnswerStore {
 
     /** The keys of all answers whose windows end in that hour begin with this. */
     public static ByteWriter prefixOf(long hour) {
-        return TABLE.key().fixed(hour);
+        return FinalKeys.ofHour(hour);
     }
 
-    private static long hourOf(Span window) {
-        return Math.floorDiv(window.end(), HOUR_MILLIS);
+    boolean writesArchives() {
+        return writesArchives;
+    }
+
+    FinalsExpiry expiry() {
+        return expiry;
+    }
+
+    Archives archives() {
+        return archives;
+    }
+
+    SiteLists siteLists() {
+        return siteLists;
+    }
+
+    /** @param keys the places of the group columns among the outputs */
+    ArchiveDraft newDraft(int outputs, List<Integer> keys) {
+        return new ArchiveDraft(outputs, keys, archiveBytes);
+    }
+
+    byte[] expand(Archive archive, Archive.ShortHeading heading) {
+        return ExpiredFinalException.unlessNull(
+                siteLists.expand(archive.series().hour(), heading.bytes()));
+    }
+
+    /** The rows of that part, counted from 1, each with the plan's outputs. */
+    List<@Nullable Object[]> valuesOf(Plan plan, Span window, FinalStorageFormat.Heading heading, int part) {
+        byte[] single = store.get(FinalKeys.part(plan.fingerprint(), window, part));
+        return single != null
+                ? FinalStorageFormat.decode(single, plan.outputs().size())
+                : archivedValues(
+                        archives.with(plan.fingerprint(), window).orElseThrow(ExpiredFinalException::new),
+                        window,
+                        heading,
+                        part);
+    }
+
+    private byte @Nullable [] archivedPart(Archive archive, Span window, int part) {
+        Archive.ShortHeading stored = archive.headingOf(window);
+        if (part == FinalKeys.HEADING) {
+            return expand(archive, stored);
+        }
+        var heading = FinalStorageFormat.Heading.read(siteLists.withoutSites(stored.bytes()));
+        return part < 0 || part > heading.parts()
+                ? null
+                : FinalStorageFormat.encode(new ArrayList<>(archivedValues(archive, window, heading, part)));
+    }
+
+    private List<@Nullable Object[]> archivedValues(
+            Archive archive, Span window, FinalStorageFormat.Heading heading, int part) {
+        return archives.allRows(archive)
+                .of(window.start())
+                .subList(heading.firstRowOf(part - 1), heading.endOf(part - 1));
     }
 
     private final class StoredRows implements DiskBlockRows {
@@ -302,48 +367,21 @@ public final class FinalAnswerStore {
         @Override
         public List<Row> portion(int offset, int limit) {
             int number = heading.partOf(offset);
-            byte[] part = requireNonNull(part(plan.fingerprint(), window, 1 + number), "the answer has expired");
-            List<Row> rows = FinalStorageFormat.decode(part, plan.outputs().size());
+            List<@Nullable Object[]> rows = valuesOf(plan, window, heading, 1 + number);
             int skipped = offset - heading.firstRowOf(number);
             if (rows.size() <= skipped) {
                 throw new CorruptException("a final answer has fewer rows than its heading says");
             }
-            return rows.stream().skip(skipped).limit(limit).toList();
+            return rows.stream()
+                    .skip(skipped)
+                    .limit(limit)
+                    .map(values -> new Row(
+                            Arrays.stream(values).<Row.Value>map(Row.Exact::new).toList(), false))
+                    .toList();
         }
     }
 
-    static byte[] key(long plan, Span window, int part) {
-        return prefixOf(plan, window).fixed(part).toArray();
-    }
-
-    private static Span windowIn(byte[] key) {
-        var in = new ByteReader(key);
-        in.oneByte();
-        in.fixed(); // hour
-        in.fixed(); // plan
-        return new Span(in.fixed(), in.fixed());
-    }
-
     private static byte[] givenUpKey(long plan, Span window, long query) {
-        return prefixOf(plan, window).fixed(GIVEN_UP).fixed(query).toArray();
-    }
-
-    static byte[] derivedKey(long plan, Span window, byte[] keyEnd) {
-        return prefixOf(plan, window)
-                .fixed(DERIVED)
-                .raw(keyEnd, 0, keyEnd.length)
-                .toArray();
-    }
-
-    private static byte[] derivedKey(ResultStore.Address address, int block) {
-        return prefixOf(address.plan(), address.window())
-                .fixed(DERIVED)
-                .fixed(address.name())
-                .fixed(block)
-                .toArray();
-    }
-
-    private static ByteWriter prefixOf(long plan, Span window) {
-        return prefixOf(hourOf(window)).fixed(plan).fixed(window.start()).fixed(window.end());
+        return FinalKeys.ofPart(plan, window, FinalKeys.GIVEN_UP).fixed(query).toArray();
     }
 }

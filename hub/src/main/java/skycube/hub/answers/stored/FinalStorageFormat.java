@@ -2,7 +2,6 @@ package skycube.hub.answers.stored;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
+import skycube.cube.columns.TaggedValues;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.Store;
 import skycube.sql.Plan;
@@ -28,7 +28,7 @@ import skycube.wire.StatelessValueCodec;
  * <pre>
  * heading  the number of rows; the fleet's version; the sites (name, through, late, and twice the silent producers
  *          plus 1 for a data loss); and only if some part has ended sooner, each part's number of rows
- * part     the number of rows, then column after column, each value a tag and its bytes; under zstd
+ * part     the number of rows, then column after column, of {@link TaggedValues}; under zstd
  * </pre>
  */
 public final class FinalStorageFormat {
@@ -51,7 +51,7 @@ public final class FinalStorageFormat {
             var in = new ByteReader(bytes);
             int rows = in.below(Integer.MAX_VALUE);
             long fleetVersion = in.varint();
-            List<Coverage> sites = share.apply(in.list(() -> readSite(in)));
+            List<Coverage> sites = share.apply(readSites(in));
             return new Heading(rows, fleetVersion, sites, in.remaining() == 0 ? null : readFirstRows(in));
         }
 
@@ -72,6 +72,11 @@ public final class FinalStorageFormat {
             return firstRows == null ? part * MOST_ROWS : firstRows.getInt(part);
         }
 
+        /** The place after the last row of that part. */
+        int endOf(int part) {
+            return part + 1 < parts() ? firstRowOf(part + 1) : rows;
+        }
+
         private static IntList readFirstRows(ByteReader in) {
             var firstRows = new IntArrayList();
             for (int left = in.count(), row = 0; left > 0; left--) {
@@ -87,7 +92,7 @@ public final class FinalStorageFormat {
 
     /** Cuts rows into parts as they come. Any one thread at a time may use it. */
     public static final class Cutter {
-        private final List<Row> pending = new ArrayList<>();
+        private final List<@Nullable Object[]> pending = new ArrayList<>();
         private final List<Part> made = new ArrayList<>();
         private long pendingBytes;
         private long madeBytes;
@@ -116,10 +121,12 @@ public final class FinalStorageFormat {
 
         public void add(Row row) {
             rows = Math.incrementExact(rows);
-            pending.add(row);
-            for (Row.Value value : row.values()) {
-                pendingBytes += ((Row.Exact) value).value() instanceof String text ? text.length() : 0;
+            @Nullable Object[] values = new Object[row.values().size()];
+            for (int column = 0; column < values.length; column++) {
+                values[column] = ((Row.Exact) row.values().get(column)).value();
+                pendingBytes += values[column] instanceof String text ? text.length() : 0;
             }
+            pending.add(values);
             if (pending.size() == MOST_ROWS || pendingBytes >= Rows.PORTION_BYTES) {
                 endPart();
             }
@@ -164,7 +171,7 @@ public final class FinalStorageFormat {
         public Store.Change next(Part part) {
             rows = Math.addExact(rows, part.rows);
             sizes.add(part.rows);
-            return new Store.Put(FinalAnswerStore.key(plan, window, sizes.size()), part.bytes);
+            return new Store.Put(FinalKeys.part(plan, window, sizes.size()), part.bytes);
         }
 
         /** It must be stored after all the parts. */
@@ -173,7 +180,7 @@ public final class FinalStorageFormat {
             if (sizes.intStream().limit(Math.max(0, sizes.size() - 1)).anyMatch(size -> size != MOST_ROWS)) {
                 out.list(sizes, size -> out.varint(size));
             }
-            return new Store.Put(FinalAnswerStore.key(plan, window, 0), out.toArray());
+            return new Store.Put(FinalKeys.part(plan, window, FinalKeys.HEADING), out.toArray());
         }
     }
 
@@ -183,6 +190,15 @@ public final class FinalStorageFormat {
     public static ByteWriter beginHeading(int rows, long fleetVersion, List<Coverage> sites) {
         var out = new ByteWriter().varint(rows).varint(fleetVersion);
         return out.list(sites, site -> writeSite(site, out));
+    }
+
+    /** A heading without rows. */
+    static byte[] summaryOf(List<Coverage> sites) {
+        return beginHeading(0, 0, sites).toArray();
+    }
+
+    static List<Coverage> readSites(ByteReader in) {
+        return in.list(() -> readSite(in));
     }
 
     private static void writeSite(Coverage site, ByteWriter out) {
@@ -205,35 +221,22 @@ public final class FinalStorageFormat {
         return new Coverage(site, through, true, late, Set.of(), marks % 2 == 1, marks % HAS_KEPT_FROM / 2, keptFrom);
     }
 
-    static List<Row> decode(byte[] part, int columns) {
+    static List<@Nullable Object[]> decode(byte[] part, int columns) {
         var in = new ByteReader(StatelessValueCodec.decompress(part));
-        var values = new Row.Value[in.below(MOST_ROWS + 1)][columns];
+        @Nullable Object[][] rows = new Object[in.below(MOST_ROWS + 1)][columns];
         for (int column = 0; column < columns; column++) {
-            for (Row.Value[] row : values) {
-                row[column] = new Row.Exact(
-                        switch (in.below(5)) {
-                            case 0 -> null;
-                            case 1 -> in.text();
-                            case 2 -> (Object) in.signed();
-                            case 3 -> (Object) Double.longBitsToDouble(Long.reverseBytes(in.varint()));
-                            default -> new BigInteger(in.bytes());
-                        });
+            for (@Nullable Object[] row : rows) {
+                row[column] = TaggedValues.read(in);
             }
         }
-        return Arrays.stream(values).map(row -> new Row(List.of(row), false)).toList();
+        return Arrays.asList(rows);
     }
 
-    private static byte[] encode(List<Row> rows) {
+    static byte[] encode(List<@Nullable Object[]> rows) {
         var out = new ByteWriter().varint(rows.size());
-        for (int column = 0; column < rows.getFirst().values().size(); column++) {
-            for (Row row : rows) {
-                switch (((Row.Exact) row.values().get(column)).value()) {
-                    case null -> out.oneByte(0);
-                    case String text -> out.oneByte(1).text(text);
-                    case Long integer -> out.oneByte(2).signed(integer);
-                    case Double real -> out.oneByte(3).varint(Long.reverseBytes(Double.doubleToLongBits(real)));
-                    case Object huge -> out.oneByte(4).bytes(((BigInteger) huge).toByteArray());
-                }
+        for (int column = 0; column < rows.getFirst().length; column++) {
+            for (@Nullable Object[] row : rows) {
+                TaggedValues.write(row[column], out);
             }
         }
         return StatelessValueCodec.compress(out.toArray());

@@ -20,10 +20,10 @@ import skycube.hub.model.StoreTable;
 /**
  * Decides when stored finals are deleted. They expire by the hour of their window's end. Each hour that has any is
  * listed, so none is missed, however old it was when it was written. A hold keeps one plan's finals of an hour for
- * longer. Safe for any thread.
+ * longer. Safe for any thread, and whoever holds its monitor sees no final written or deleted.
  *
  * <pre>
- * 'h' hour         no value: the hour has finals
+ * 'h' hour         the hour has finals. The value is one byte once they are archived, and else empty
  * 'k' hour plan    the time until which they are held
  * </pre>
  */
@@ -39,6 +39,10 @@ final class FinalsExpiry {
     /** The hours that have finals, except the expired ones that only a hold keeps. */
     private final NavigableSet<Long> hours = new TreeSet<>();
 
+    private final NavigableSet<Long> unarchived = new TreeSet<>();
+    /** The hour that is being archived, until it gains a final. */
+    private Optional<Long> archiving = Optional.empty();
+
     private final NavigableSet<Long> heldAndWritten = new TreeSet<>();
     private final NavigableMap<Long, Map<Long, Hold>> holdsByHourAndPlan = new TreeMap<>();
     private final NavigableSet<Hold> holdsByEnd = new TreeSet<>(
@@ -46,7 +50,12 @@ final class FinalsExpiry {
 
     FinalsExpiry(Store store) {
         this.store = store;
-        store.scan(HOURS.prefix(), (key, _) -> hours.add(afterTable(key).fixed()));
+        store.scan(HOURS.prefix(), (key, mark) -> {
+            hours.add(afterTable(key).fixed());
+            if (mark.length == 0) {
+                unarchived.add(afterTable(key).fixed());
+            }
+        });
         store.scan(HOLDS.prefix(), (key, value) -> {
             ByteReader in = afterTable(key);
             remember(new Hold(in.fixed(), in.fixed(), new ByteReader(value).signed()));
@@ -56,12 +65,35 @@ final class FinalsExpiry {
     /** Writes parts of finals of that hour. */
     synchronized void write(long hour, List<Store.Change> parts) {
         var changes = new ArrayList<>(parts);
-        if (hours.add(hour)) {
+        archiving = archiving.filter(other -> other != hour);
+        boolean wasArchived = unarchived.add(hour);
+        if (hours.add(hour) || wasArchived) {
             changes.addFirst(new Store.Put(hourKey(hour), new byte[0]));
         }
         store.write(changes);
         if (holdsByHourAndPlan.containsKey(hour)) {
             heldAndWritten.add(hour);
+        }
+    }
+
+    synchronized List<Long> unarchivedHours() {
+        return List.copyOf(unarchived);
+    }
+
+    synchronized void beginArchiving(long hour) {
+        archiving = Optional.of(hour);
+    }
+
+    /** Notes that the hour is archived, unless it has been written to since that began. */
+    synchronized void endArchiving(long hour) {
+        if (archiving.equals(Optional.of(hour)) && unarchived.remove(hour)) {
+            store.write(List.of(new Store.Put(hourKey(hour), new byte[1])));
+        }
+    }
+
+    synchronized void deleteUnlessHeld(long hour, long plan) {
+        if (!holdsByHourAndPlan.getOrDefault(hour, Map.of()).containsKey(plan)) {
+            store.write(List.of(new Store.Delete(FinalKeys.ofPlan(hour, plan).toArray())));
         }
     }
 
@@ -125,7 +157,8 @@ final class FinalsExpiry {
         for (int done = 0; done < DELETIONS_AT_ONCE && !hours.isEmpty() && hours.first() < firstKeptHour; done++) {
             long hour = hours.removeFirst();
             if (!holdsByHourAndPlan.containsKey(hour)) {
-                changes.add(new Store.Delete(FinalAnswerStore.prefixOf(hour).toArray()));
+                unarchived.remove(hour);
+                changes.add(new Store.Delete(FinalKeys.ofHour(hour).toArray()));
                 changes.add(new Store.Delete(hourKey(hour)));
             }
         }
@@ -144,8 +177,7 @@ final class FinalsExpiry {
         if (isLast && store.get(hourKey(hold.hour)) != null) {
             hours.add(hold.hour);
         } else if (hold.hour < firstKeptHour) {
-            changes.add(new Store.Delete(
-                    FinalAnswerStore.prefixOf(hold.hour).fixed(hold.plan).toArray()));
+            changes.add(new Store.Delete(FinalKeys.ofPlan(hold.hour, hold.plan).toArray()));
         }
     }
 

@@ -16,8 +16,10 @@ import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QuerySuspension;
+import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
 
 /** Tracks one live query: which of its windows have been opened as pending answers, and who follows it. */
@@ -147,14 +149,23 @@ public final class LiveQueryState {
         return unopened;
     }
 
+    /** How long its finals are kept. */
+    public long keptMillis() {
+        return definition.options().keepMillis().orElse(sharedPlan.finalsMillis());
+    }
+
+    public boolean hasOwnKeep() {
+        return definition.options().keepMillis().isPresent();
+    }
+
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
     public WindowSeries keptWindows(long time) {
-        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - sharedPlan.finalsMillis());
+        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - keptMillis());
     }
 
     /** Whether none of its answers has expired at that time, however old its window is. */
     public boolean keepsAllAt(long time) {
-        return definition.createdAt() + sharedPlan.finalsMillis() > time;
+        return definition.createdAt() + keptMillis() > time;
     }
 
     /** Whether that is one of its windows, and has yet to be opened or woken. */
@@ -178,8 +189,8 @@ public final class LiveQueryState {
 
     /** An answer is kept from its window's end on, or from when it was asked for if that is later. */
     public long expiresAt(Span window) {
-        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : sharedPlan.finalsMillis();
-        return Math.max(window.end() + sharedPlan.finalsMillis(), definition.createdAt() + afterAsking);
+        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : keptMillis();
+        return Math.max(window.end() + keptMillis(), definition.createdAt() + afterAsking);
     }
 
     /** Whether the window ended before this process knew the query, and has expired, so that a new start would not open it. */
@@ -189,7 +200,7 @@ public final class LiveQueryState {
 
     /** Keeps the window's final answer from being deleted before {@link #expiresAt}. */
     public void holdFinal(Span window) {
-        if (expiresAt(window) > window.end() + sharedPlan.finalsMillis()) {
+        if (expiresAt(window) > window.end() + keptMillis()) {
             finals.hold(sharedPlan.plan().fingerprint(), window, expiresAt(window));
         }
     }
@@ -262,7 +273,36 @@ public final class LiveQueryState {
 
     /** Finals of windows that ended by that time may have been deleted. A query that was added later has shown none. */
     void onFinalsExpired(long time) {
-        expiredBy = !definition.isLookBack() && definition.createdAt() <= time ? time : 0;
+        if (!hasOwnKeep()) {
+            expiredBy = !definition.isLookBack() && definition.createdAt() <= time ? time : 0;
+        }
+    }
+
+    /** The same for a query with a keep of its own, when the sites have sealed that time. A window that is still owed does not expire. */
+    public void expireByOwnKeep(long sealed) {
+        long time =
+                Math.min(sealed - keptMillis(), windows().window(neededFrom()).end() - 1);
+        expiredBy = definition.createdAt() <= time ? Math.max(expiredBy, time) : expiredBy;
+    }
+
+    /** @param sealed the time by which windows expire */
+    public StoredHistory storedHistory(long sealed) {
+        long createdAt = definition.createdAt();
+        long expired = Math.max(expiredBy, keepsAllAt(sealed) ? Long.MIN_VALUE : sealed - keptMillis());
+        long heldUntil = createdAt + keptMillis();
+        Plan plan = sharedPlan.plan();
+        return new StoredHistory(
+                finals,
+                plan,
+                definition.id(),
+                false,
+                sharedPlan.unconfirmedInheritors().contains(definition.id()) ? Math.max(expired, createdAt) : expired,
+                window -> {
+                    if (window.end() < createdAt) {
+                        finals.hold(plan.fingerprint(), window, heldUntil);
+                    }
+                },
+                sharedPlan.writtenOffSites());
     }
 
     public long expiredBy() {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
@@ -244,8 +245,10 @@ public final class SharedPlan {
         return site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start()));
     }
 
-    private List<String> writtenOffIn(Span window) {
-        return selection.changed().stream()
+    /** Names a window's sites that are written off by now. Any thread may use it. */
+    Function<Span, List<String>> writtenOffSites() {
+        List<FleetSite> changed = selection.changed();
+        return window -> changed.stream()
                 .filter(site -> covers(site, window) && site.existsIn(window) && site.isWrittenOffIn(window))
                 .map(FleetSite::name)
                 .toList();
@@ -401,7 +404,7 @@ public final class SharedPlan {
 
     /** The final answer that is stored under that heading. */
     public Answer answerOf(Span window, byte[] heading, FinalAnswerStore finals) {
-        return finals.answerOf(plan, window, heading, writtenOffIn(window), selection::share);
+        return finals.answerOf(plan, window, heading, writtenOffSites().apply(window), selection::share);
     }
 
     public void onNews(WindowStore.News news, Now now) {

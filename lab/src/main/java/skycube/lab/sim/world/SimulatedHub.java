@@ -33,6 +33,7 @@ public final class SimulatedHub {
     private final SimulatedProcess machine;
     private final long memoryBytes;
     private SimulatedHubStore disk = new SimulatedHubStore();
+    private HubCapacity capacity = HubCapacity.USUAL;
     private Duration finals = Duration.ofDays(30);
     private int disksLost;
     private long timesParkedInEarlierLives;
@@ -123,7 +124,7 @@ public final class SimulatedHub {
                         machine.executor(),
                         random.split(),
                         memoryBytes,
-                        HubCapacity.USUAL,
+                        capacity,
                         finals.toMillis())
                 .with(refounding);
         try {
@@ -150,6 +151,11 @@ public final class SimulatedHub {
     /** Call it before the hub first starts. */
     public void keepFinalsFor(Duration retention) {
         finals = retention;
+    }
+
+    /** It holds from the hub's next start on. */
+    public void archiveEvery(Duration period) {
+        capacity = capacity.archivingEvery(period.toMillis());
     }
 
     public SimulatedHubStore disk() {

@@ -1,4 +1,4 @@
-package skycube.outer.hub;
+package skycube.cube;
 
 import java.util.Collections;
 import java.util.Iterator;
@@ -6,12 +6,12 @@ import java.util.NoSuchElementException;
 import java.util.function.Function;
 
 /** The elements of one iterator after another. Unlike a stream's {@code flatMap}, it reads none of them before it is asked. */
-final class FlatIterator<S, T> implements Iterator<T> {
+public final class FlatIterator<S, T> implements Iterator<T> {
     private final Iterator<S> sources;
     private final Function<S, Iterator<T>> open;
     private Iterator<T> current = Collections.emptyIterator();
 
-    FlatIterator(Iterator<S> sources, Function<S, Iterator<T>> open) {
+    public FlatIterator(Iterator<S> sources, Function<S, Iterator<T>> open) {
         this.sources = sources;
         this.open = open;
     }
@@ -30,5 +30,20 @@ final class FlatIterator<S, T> implements Iterator<T> {
             throw new NoSuchElementException();
         }
         return current.next();
+    }
+
+    /** Each element's one counterpart, made when it is asked for. */
+    public static <A, B> Iterator<B> mapped(Iterator<A> source, Function<A, B> counterpart) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return source.hasNext();
+            }
+
+            @Override
+            public B next() {
+                return counterpart.apply(source.next());
+            }
+        };
     }
 }

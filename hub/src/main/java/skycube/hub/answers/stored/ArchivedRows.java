@@ -1,0 +1,100 @@
+package skycube.hub.answers.stored;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.columns.ColumnBlock;
+import skycube.cube.columns.KeyFilter;
+import skycube.cube.columns.ValueColumn;
+
+/** The rows of an {@link Archive}'s blocks that pass a filter, sorted back into their windows. It is safe for any thread once it is made. */
+public final class ArchivedRows {
+    private final List<ValueColumn[]> blocks = new ArrayList<>();
+
+    /** By a window's start, its rows in their order: each one's place in the high half, and where the blocks have it in the low half. */
+    private final Long2ObjectMap<LongArrayList> windows = new Long2ObjectOpenHashMap<>();
+
+    private long memoryBytes = 1_024;
+
+    ArchivedRows(Iterator<ColumnBlock> stored, KeyFilter filter) {
+        stored.forEachRemaining(block -> add(block, filter));
+        windows.values().forEach(rows -> Arrays.sort(rows.elements(), 0, rows.size()));
+    }
+
+    /** Each row has the plan's outputs. */
+    public List<@Nullable Object[]> of(long windowStart) {
+        LongArrayList rows = windows.getOrDefault(windowStart, new LongArrayList());
+        return new AbstractList<>() {
+            @Override
+            public @Nullable Object[] get(int index) {
+                int position = (int) rows.getLong(index);
+                ValueColumn[] columns = blocks.get(position / ColumnBlock.MAX_ROWS);
+                @Nullable Object[] row = new Object[columns.length];
+                for (int column = 0; column < row.length; column++) {
+                    row[column] = columns[column].get(position % ColumnBlock.MAX_ROWS);
+                }
+                return row;
+            }
+
+            @Override
+            public int size() {
+                return rows.size();
+            }
+        };
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
+    }
+
+    private void add(ColumnBlock block, KeyFilter filter) {
+        var outputs = new ValueColumn[block.chunks().size() - Archive.FIRST_OUTPUT];
+        int[] passing = IntStream.range(0, block.rows())
+                .filter(row ->
+                        filter.passes(column -> decoded(block, outputs, column).get(row)))
+                .toArray();
+        if (passing.length == 0) {
+            return;
+        }
+        long[] starts = block.column(Archive.START_COLUMN).numbers();
+        int[] places = placesIn(block, starts);
+        for (int row : passing) {
+            windows.computeIfAbsent(starts[row], _ -> new LongArrayList())
+                    .add((long) places[row] << Integer.SIZE | ((long) blocks.size() * ColumnBlock.MAX_ROWS + row));
+        }
+        for (int column = 0; column < outputs.length; column++) {
+            for (Object value : decoded(block, outputs, column).dictionary()) {
+                memoryBytes += ArchiveBuilder.bytesOf(value);
+            }
+        }
+        memoryBytes += (outputs.length + 2L) * Long.BYTES * block.rows();
+        blocks.add(outputs);
+    }
+
+    private static ValueColumn decoded(ColumnBlock block, ValueColumn[] outputs, int column) {
+        if (outputs[column] == null) {
+            outputs[column] = block.column(Archive.FIRST_OUTPUT + column);
+        }
+        return outputs[column];
+    }
+
+    private static int[] placesIn(ColumnBlock block, long[] starts) {
+        long[] steps = block.column(Archive.PLACE_COLUMN).numbers();
+        Long2IntMap last = new Long2IntOpenHashMap();
+        int[] places = new int[steps.length];
+        for (int row = 0; row < steps.length; row++) {
+            places[row] = last.get(starts[row]) + (int) steps[row];
+            last.put(starts[row], places[row]);
+        }
+        return places;
+    }
+}

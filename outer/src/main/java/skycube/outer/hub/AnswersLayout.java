@@ -1,0 +1,143 @@
+package skycube.outer.hub;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.cube.columns.ColumnBlock;
+import skycube.cube.columns.ValueColumn;
+import skycube.duckdb.TypedColumn;
+import skycube.hub.answers.stored.StoredWindows;
+import skycube.hub.model.Answer;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.TableCatalog.KeyColumn;
+import skycube.outer.tree.Constant;
+import skycube.outer.tree.Trees;
+import skycube.sql.Row;
+
+/** The columns of {@code answers.NAME}, and where each takes its values from. */
+final class AnswersLayout {
+    static final List<TypedColumn> OF_THE_WINDOW = List.of(
+            new TypedColumn("window_start", "TIMESTAMP"),
+            new TypedColumn("window_end", "TIMESTAMP"),
+            new TypedColumn("final", "BOOLEAN"),
+            new TypedColumn("missing_sites", "BIGINT"));
+
+    private static final int WINDOW_START = 0;
+    private static final int WINDOW_END = 1;
+
+    /** What every row of a final has in {@code final}, {@code missing_sites} and {@code maybe}. */
+    private static final List<Object> IN_FINALS = List.of(true, 0L, false);
+
+    private static final int FIRST_OUTPUT = WINDOW_END + 1 + IN_FINALS.size();
+
+    private final List<TypedColumn> columns = new ArrayList<>(OF_THE_WINDOW);
+    private final Map<String, KeyColumn> keys = new HashMap<>();
+    private final int outputs;
+
+    /** The places of the query's columns that have bounds. Each has two more columns, behind all of the query's. */
+    private final List<Integer> bounded = new ArrayList<>();
+
+    AnswersLayout(List<CutQuery.Output> query) {
+        outputs = query.size();
+        columns.add(new TypedColumn("maybe", "BOOLEAN"));
+        var taken = columns.stream().map(TypedColumn::name).collect(Collectors.toCollection(HashSet::new));
+        query.forEach(output ->
+                columns.add(new TypedColumn(CutQuery.freeName(output.name(), taken), storedType(output.type()))));
+        for (int place = 0; place < outputs; place++) {
+            TypedColumn column = columns.get(FIRST_OUTPUT + place);
+            if (query.get(place).bounds() == CutQuery.Bounds.KEY) {
+                keys.put(Trees.lower(column.name()), new KeyColumn(place, column.type()));
+            } else if (Constant.isNumberType(column.type()) || Constant.isTimeType(column.type())) {
+                bounded.add(place);
+                for (String end : List.of("_low", "_high")) {
+                    columns.add(new TypedColumn(CutQuery.freeName(column.name() + end, taken), column.type()));
+                }
+            }
+        }
+    }
+
+    List<TypedColumn> columns() {
+        return List.copyOf(columns);
+    }
+
+    Map<String, KeyColumn> keys() {
+        return keys;
+    }
+
+    /** The values for {@link #OF_THE_WINDOW}. */
+    static List<Object> valuesOf(Span window, boolean isFinal, long missingSites) {
+        return List.of(window.start(), window.end(), isFinal, missingSites);
+    }
+
+    static @Nullable Object shown(Row.Value value) {
+        return value.shown() instanceof Row.Json(String text) ? text : value.shown();
+    }
+
+    /** All columns of a row of any answer. */
+    @Nullable
+    Object[] rowOf(Row row, Answer answer) {
+        var values = new ArrayList<@Nullable Object>(
+                valuesOf(answer.window(), answer.isFinal(), answer.missing().size()));
+        values.add(row.maybe());
+        row.values().forEach(value -> values.add(shown(value)));
+        for (int place : bounded) {
+            Row.Value value = row.values().get(place);
+            values.add(value instanceof Row.Bounded bounds ? bounds.low() : value.shown());
+            values.add(value instanceof Row.Bounded bounds ? bounds.high() : value.shown());
+        }
+        return values.toArray();
+    }
+
+    /** The wanted columns of a final's row, which has the query's columns. */
+    @Nullable
+    Object[] rowOf(@Nullable Object[] stored, Span window, List<Integer> wanted) {
+        @Nullable Object[] row = new Object[wanted.size()];
+        for (int place = 0; place < row.length; place++) {
+            int column = wanted.get(place);
+            row[place] = switch (column) {
+                case WINDOW_START -> (Object) window.start();
+                case WINDOW_END -> (Object) window.end();
+                default -> column < FIRST_OUTPUT ? IN_FINALS.get(column - WINDOW_END - 1) : stored[outputOf(column)];
+            };
+        }
+        return row;
+    }
+
+    /** The same for a whole stored block, whose chunks it does not decode. */
+    ColumnBlock blockOf(ColumnBlock stored, long windowMillis, List<Integer> wanted) {
+        byte[] starts = stored.chunks().get(StoredWindows.START_COLUMN);
+        return new ColumnBlock(
+                stored.rows(),
+                wanted.stream()
+                        .map(column -> switch (column) {
+                            case WINDOW_START -> starts;
+                            case WINDOW_END -> ValueColumn.shifted(starts, windowMillis);
+                            default ->
+                                column < FIRST_OUTPUT
+                                        ? ValueColumn.constant(IN_FINALS.get(column - WINDOW_END - 1))
+                                        : stored.chunks().get(StoredWindows.FIRST_OUTPUT + outputOf(column));
+                        })
+                        .toList());
+    }
+
+    /** In a final, both bounds of a value are that value. */
+    private int outputOf(int column) {
+        int place = column - FIRST_OUTPUT;
+        return place < outputs ? place : bounded.get((place - outputs) / 2);
+    }
+
+    /** An answer has decimals as doubles, and lists and the like as JSON. */
+    private static String storedType(String type) {
+        if (type.matches(".*[\\[(].*")) {
+            return type.matches("DECIMAL\\([\\d,]+\\)") ? "DOUBLE" : type.startsWith("ENUM") ? "VARCHAR" : "JSON";
+        }
+        return Constant.isIntegerType(type) && !type.equals("BIGINT")
+                ? "HUGEINT"
+                : type.matches("TIMESTAMP_\\w+") ? "TIMESTAMP" : type;
+    }
+}

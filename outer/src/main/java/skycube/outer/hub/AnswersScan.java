@@ -1,0 +1,250 @@
+package skycube.outer.hub;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.FlatIterator;
+import skycube.cube.Now;
+import skycube.cube.WindowSeries;
+import skycube.cube.columns.ColumnBlock;
+import skycube.duckdb.BlockTable;
+import skycube.duckdb.DuckDbException;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.hub.Hub;
+import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.StoredHistory;
+import skycube.hub.answers.stored.StoredWindows;
+import skycube.hub.model.Answer;
+import skycube.outer.UnansweredException;
+import skycube.outer.WindowCoverageSum;
+import skycube.outer.WindowTable;
+import skycube.outer.cut.QueryCutter;
+import skycube.wire.QueryDefinition;
+
+/**
+ * What one question reads of {@code answers.NAME}. Stored finals are read from the disk while DuckDB scans them, without the hub's thread. The
+ * hub is asked for each other window, whose rows are then kept, so that every pass sees the same.
+ */
+final class AnswersScan implements WindowTable.Scan {
+    /** The hub's thread looks this many up in a few milliseconds. */
+    private static final int WINDOWS_PER_TURN = 512;
+
+    /** Up to so many values are read before a child is taken, since there are fewer children than cores. */
+    private static final long READ_AHEAD_VALUES = 1_500_000;
+
+    /** A question may keep this much however much the others hold. */
+    private static final long SMALL_BYTES = 64 << 10;
+
+    private final HubThreadCaller hub;
+    private final StandingAnswerService standing;
+    private final QueryDefinition query;
+    private final AnswersLayout layout;
+    private final ScanMemory memory;
+    private final QueryCutter.TableUse use;
+    private final AnswersCoverage coverage = new AnswersCoverage();
+    private final NavigableMap<Long, List<ColumnBlock>> others = new TreeMap<>();
+    private List<StoredWindows> stored = List.of();
+    private boolean isFinal = true;
+    private long otherRows;
+    private long keptBytes;
+
+    AnswersScan(
+            HubThreadCaller hub,
+            StandingAnswerService standing,
+            QueryDefinition query,
+            AnswersLayout layout,
+            QueryCutter.TableUse use) {
+        this.hub = hub;
+        this.standing = standing;
+        this.query = query;
+        this.layout = layout;
+        this.use = use;
+        memory = standing.scanMemory();
+    }
+
+    /** Finds the windows that start before {@code to}, and have begun at that time. */
+    void find(WindowSeries windows, long to, long time) throws InterruptedException {
+        standing.requireSoundCut(query);
+        isFinal = to <= time;
+        long end = Math.min(to, time + 1);
+        var archiver = new OuterFinalsArchiver(hub, standing);
+        List<StoredHistory> parts = archiver.partsOf(query);
+        LongList starts = findStored(parts, windows, end);
+        if (query.hasOuterSql() && pastHoursOf(starts, time) instanceof long[] hours && hours.length > 0) {
+            for (long hour : hours) {
+                memory.archiving().lockInterruptibly();
+                try {
+                    archiver.archive(query, parts, hour);
+                } finally {
+                    memory.archiving().unlock();
+                }
+            }
+            starts = findStored(parts, windows, end);
+        }
+        for (int from = 0; from < starts.size(); from += WINDOWS_PER_TURN) {
+            askHubFor(starts.subList(from, Math.min(starts.size(), from + WINDOWS_PER_TURN)));
+        }
+        stored.forEach(coverage::add);
+    }
+
+    @Override
+    public BlockTable table() throws InterruptedException {
+        long rows = otherRows
+                + stored.stream().mapToLong(StoredWindows::rowsExpected).sum();
+        var blocks = new AnswersBlocks(layout, stored, others);
+        Function<List<Integer>, Iterator<ColumnBlock>> scan =
+                rows > DuckDbPool.Limits.ROWS_OF_ONE_THREAD ? blocks::inAnyOrder : blocks::inOrder;
+        if (rows * layout.columns().size() <= READ_AHEAD_VALUES) {
+            scan = memory.inTurn(() -> readAhead(blocks)).orElse(scan);
+        }
+        return new BlockTable(use.name().schema(), use.name().name(), layout.columns(), rows, scan);
+    }
+
+    @Override
+    public long rowsToRead() {
+        return otherRows + stored.stream().mapToLong(StoredWindows::rowsToRead).sum();
+    }
+
+    @Override
+    public boolean isFinal() {
+        return isFinal;
+    }
+
+    @Override
+    public WindowCoverageSum coverage(DuckDbSession session) {
+        return coverage.where(use.timeCondition(), session);
+    }
+
+    @Override
+    public void close() {
+        memory.giveBack(keptBytes);
+        keptBytes = 0;
+    }
+
+    private boolean take(ColumnBlock block) {
+        keptBytes += block.chunkBytes();
+        return memory.take(block.chunkBytes());
+    }
+
+    /** Returns the starts of the windows that only the hub can give. */
+    private LongList findStored(List<StoredHistory> parts, WindowSeries windows, long end) {
+        var starts = new LongArrayList();
+        if (parts.isEmpty()) {
+            throw new UnansweredException(UnansweredException.Reason.NOT_FOUND, use.name() + " has been deleted");
+        }
+        StoredHistory history = query.hasOuterSql() ? StoredHistory.derivedFrom(parts) : parts.getFirst();
+        stored = history.find(windows, end, use.keyFilter(), window -> starts.add(window.start()));
+        return starts;
+    }
+
+    /** The hours in which those windows end, as far as they are over. */
+    private long[] pastHoursOf(LongList starts, long time) {
+        return starts.longStream()
+                .map(start -> Math.floorDiv(start + query.windows().length(), FinalAnswerStore.HOUR_MILLIS))
+                .filter(hour -> (hour + 1) * FinalAnswerStore.HOUR_MILLIS < time)
+                .distinct()
+                .toArray();
+    }
+
+    /** It is empty if the rows turn out to be too large for that. */
+    private Optional<Function<List<Integer>, Iterator<ColumnBlock>>> readAhead(AnswersBlocks blocks) {
+        var kept = new ArrayList<ColumnBlock>();
+        long before = keptBytes;
+        for (var all = blocks.inOrder(
+                        IntStream.range(0, layout.columns().size()).boxed().toList());
+                all.hasNext(); ) {
+            kept.add(all.next());
+            if (!take(kept.getLast()) || memory.isHalfFull()) {
+                memory.giveBack(keptBytes - before);
+                keptBytes = before;
+                return Optional.empty();
+            }
+        }
+        return Optional.of(wanted -> FlatIterator.mapped(kept.iterator(), block -> block.only(wanted)));
+    }
+
+    private void askHubFor(LongList starts) throws InterruptedException {
+        List<Optional<PartAnswers>> replies = hub.await(
+                0,
+                (it, now) -> HubThreadCaller.all(starts.longStream()
+                        .mapToObj(start -> read(it, start, now))
+                        .toList()));
+        var run = new ArrayList<Answer>();
+        for (Optional<PartAnswers> reply : replies) {
+            Answer answer = reply.isEmpty()
+                    ? null
+                    : standing.whole(query, reply.get().answers()).answer();
+            isFinal &= answer != null && answer.isFinal();
+            if (answer != null) {
+                coverage.add(answer);
+                if (!run.isEmpty() && !continues(run, answer)) {
+                    keep(run);
+                }
+                run.add(answer);
+            }
+        }
+        keep(run);
+    }
+
+    /** Small answers of neighbouring windows share their blocks. */
+    private boolean continues(List<Answer> run, Answer next) {
+        return next.window().start()
+                        == run.getLast().window().start() + query.windows().slide()
+                && run.getLast().rows().count() < ColumnBlock.MAX_ROWS / 64;
+    }
+
+    /** A parked window is not final. So a question that wants only finals need not have it evaluated. */
+    private CompletableFuture<Optional<PartAnswers>> read(Hub it, long start, Now now) {
+        return use.wantsOnlyFinals() && query.parts().stream().anyMatch(part -> it.awaitsAbsentSites(part, start))
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : PartAnswers.read(it, query, start, null, now).thenApply(Optional::of);
+    }
+
+    /** Takes those answers out of the list. */
+    private void keep(List<Answer> run) {
+        var blocks = new ArrayList<ColumnBlock>();
+        Iterator<@Nullable Object[]> rows = new FlatIterator<>(run.iterator(), this::rowsOf);
+        new BlockCutter(rows, true).forEachRemaining(block -> {
+            blocks.add(block);
+            otherRows += block.rows();
+            if (!take(block) && keptBytes > SMALL_BYTES) {
+                if (keptBytes <= memory.maxBytes()) {
+                    throw new UnansweredException(
+                            UnansweredException.Reason.BUSY,
+                            "other questions hold this hub's memory for windows that are not final");
+                }
+                throw new DuckDbException(
+                        DuckDbException.Kind.TOO_LARGE,
+                        "the windows of " + use.name()
+                                + " that are not final take too much memory; add WHERE final, or ask for less time");
+            }
+        });
+        if (!blocks.isEmpty()) {
+            others.put(run.getFirst().window().start(), blocks);
+        }
+        run.clear();
+    }
+
+    private Iterator<@Nullable Object[]> rowsOf(Answer answer) {
+        return new FlatIterator<>(
+                answer.rows().iterator(),
+                row -> (use.wantsOnlyFinals() && !answer.isFinal())
+                                || !use.keyFilter()
+                                        .passes(column ->
+                                                AnswersLayout.shown(row.values().get(column)))
+                        ? Collections.emptyIterator()
+                        : Collections.<@Nullable Object[]>singleton(layout.rowOf(row, answer))
+                                .iterator());
+    }
+}
