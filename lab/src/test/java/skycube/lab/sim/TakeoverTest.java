@@ -28,20 +28,20 @@ class TakeoverTest {
                 .toArray(StandingQuery[]::new);
 
         Recording.of(Scenario.calm(new TrafficSettings(10, 30, 1.1, false, 12), customers)
-                .with(Fault.Kind.SLOW_LOADS, 0, 0, 80, 20_000)
-                .with(Fault.Kind.KILL_LEADER, 0, 58, 10, 0));
+                .with(Fault.Kind.SLOW_LOADS, 0, 60, 80, 20_000)
+                .with(Fault.Kind.KILL_LEADER, 0, 118, 10, 0));
     }
 
     /** The window is still open at the first of these seconds, and has just been sealed at the second. */
     @ParameterizedTest
-    @ValueSource(ints = {58, 64})
+    @ValueSource(ints = {118, 124})
     @Slow
     void aFloodedWindowIsCoveredLongBeforeItsPanesCouldBeRead(int killSecond) {
         var top = StandingQuery.of(QueryModel.by("domain", SelectedValue.HITS).first(20, QueryModel.Order.DESC), 60);
 
         Recording.of(Scenario.calm(new TrafficSettings(50, 300, 1.1, false, 100), top)
-                .with(Fault.Kind.FLOOD, 0, 5, 50, 400)
-                .with(Fault.Kind.SLOW_LOADS, 0, 0, 80, 40_000)
+                .with(Fault.Kind.FLOOD, 0, 65, 50, 400)
+                .with(Fault.Kind.SLOW_LOADS, 0, 60, 80, 40_000)
                 .with(Fault.Kind.KILL_LEADER, 0, killSecond, 10, 0));
     }
 
