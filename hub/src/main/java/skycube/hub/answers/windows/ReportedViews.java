@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.aggregate.ExactPercentileView;
@@ -31,6 +32,9 @@ public final class ReportedViews {
 
     /** This hub's bundles that have it, newest first. */
     private List<InBundle> bundles = List.of();
+
+    /** That of its bundles or of its exact values, once any thread has asked for it. */
+    private volatile @Nullable ViewShape otherShape;
 
     /** @param mayBeBundled false if the sites report it by panes */
     ReportedViews(Plan plan, boolean mayBeBundled, Fleet fleet) {
@@ -124,8 +128,12 @@ public final class ReportedViews {
         if (view == ownId || ownIds.containsValue(view)) {
             return shape;
         }
-        return member.map(BundleMember::template)
-                .orElseGet(() -> ExactPercentileView.viewOf(plan.view()))
-                .shape();
+        ViewShape other = otherShape instanceof ViewShape known
+                ? known
+                : member.map(BundleMember::template)
+                        .orElseGet(() -> ExactPercentileView.viewOf(plan.view()))
+                        .shape();
+        otherShape = other;
+        return other;
     }
 }

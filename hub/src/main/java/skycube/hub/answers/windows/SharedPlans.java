@@ -65,6 +65,9 @@ public final class SharedPlans implements KnownViews {
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
     private final Long2ObjectOpenHashMap<List<SharedPlan>> byView = new Long2ObjectOpenHashMap<>();
+    /** Those of the same views. Each of the sites' reports is checked against its view's. */
+    private final Long2ObjectOpenHashMap<ViewShape> shapes = new Long2ObjectOpenHashMap<>();
+
     private final Map<Long, byte[]> savedProgress = new HashMap<>();
     private final Set<SharedPlan> progressed = new LinkedHashSet<>();
     /** A query can arrive before the fleet that has its columns, so these are tried again with each new schema. */
@@ -157,10 +160,7 @@ public final class SharedPlans implements KnownViews {
 
     @Override
     public Optional<ViewShape> shapeOf(long view) {
-        List<SharedPlan> plans = ofView(view);
-        return plans.isEmpty()
-                ? Optional.empty()
-                : Optional.of(plans.getFirst().reportedViews().shapeOf(view));
+        return Optional.ofNullable(shapes.get(view));
     }
 
     @Override
@@ -172,8 +172,12 @@ public final class SharedPlans implements KnownViews {
 
     @Override
     public boolean mayBeUnwatched(long view) {
-        return Feature.UNWATCHED_VIEWS.isOnIn(fleet)
-                && ofView(view).stream().noneMatch(plan -> plan.watch().isSettled());
+        for (SharedPlan plan : ofView(view)) {
+            if (plan.watch().isSettled()) {
+                return false;
+            }
+        }
+        return Feature.UNWATCHED_VIEWS.isOnIn(fleet);
     }
 
     /** The members of a bundle count as one. */
@@ -234,6 +238,7 @@ public final class SharedPlans implements KnownViews {
             compileAgain(!next.schema().founding().equals(before.founding()));
         }
         byView.clear();
+        shapes.clear();
         for (SharedPlan sharedPlan : all()) {
             sharedPlan.onFleet(next);
             sharedPlan.wake();
@@ -477,20 +482,20 @@ public final class SharedPlans implements KnownViews {
     }
 
     private void index(SharedPlan sharedPlan) {
-        sharedPlan
-                .views()
-                .forEach(view ->
-                        byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan));
+        for (long view : sharedPlan.views()) {
+            byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan);
+            shapes.computeIfAbsent(view, _ -> sharedPlan.reportedViews().shapeOf(view));
+        }
     }
 
     private void unindex(SharedPlan sharedPlan) {
         shrunkViews.addAll(sharedPlan.views());
-        sharedPlan
-                .views()
-                .forEach(view -> byView.computeIfPresent(
-                        view,
-                        (_, sharedPlans) ->
-                                sharedPlans.remove(sharedPlan) && sharedPlans.isEmpty() ? null : sharedPlans));
+        for (long view : sharedPlan.views()) {
+            if (byView.get(view) instanceof List<SharedPlan> plans && plans.remove(sharedPlan) && plans.isEmpty()) {
+                byView.remove(view);
+                shapes.remove(view);
+            }
+        }
     }
 
     private void remove(LiveQueryState query) {
