@@ -25,6 +25,12 @@ public final class LinkLoop implements AutoCloseable {
     /** So that polling and sending get their share however much arrives. */
     private static final long MAX_TURN_MILLIS = 20;
 
+    /**
+     * A poll goes through all peers, whatever has come. So turns that have no work waiting begin a millisecond apart for so many connections,
+     * which keeps that to a few percent of the thread.
+     */
+    private static final int CONNECTIONS_PER_MILLI = 20;
+
     /** Calls from other threads queue under this name, which no peer has. */
     private static final String CALLERS = "";
 
@@ -115,16 +121,26 @@ public final class LinkLoop implements AutoCloseable {
     }
 
     private void turn(Endpoint endpoint) throws InterruptedException {
-        Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS);
+        boolean hasWork = endpoint.hasWork();
+        long pollAt =
+                hasWork ? Now.LONG_AGO : turnBeganAt + Math.min(MAX_TURN_MILLIS, open.size() / CONNECTIONS_PER_MILLI);
+        Event event = events.poll(hasWork ? 0 : POLL_MILLIS);
         Now began = SystemClock.now();
         Now now = began;
         turnBeganAt = began.elapsed();
+        long idleMillis = 0;
         while (event != null) {
             long startNanos = System.nanoTime();
             event.happen(endpoint, now);
             events.charge(System.nanoTime() - startNanos);
             now = SystemClock.now();
             event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll(0) : null;
+            if (event == null && now.elapsed() < pollAt) {
+                long idleSince = now.elapsed();
+                event = events.poll(pollAt - idleSince);
+                now = SystemClock.now();
+                idleMillis += now.since(idleSince);
+            }
         }
         endpoint.poll(now);
         if (!unflushed.isEmpty()) {
@@ -132,6 +148,6 @@ public final class LinkLoop implements AutoCloseable {
         }
         unflushed.forEach(TlsConnection::flush);
         unflushed.clear();
-        counters.turnTook(SystemClock.elapsed() - began.elapsed());
+        counters.turnTook(SystemClock.elapsed() - began.elapsed() - idleMillis);
     }
 }
