@@ -34,6 +34,9 @@ import skycube.wire.QueryDefinition;
 public final class BundleManager {
     private static final long ROUND_MILLIS = 5_000;
 
+    /** A round goes through all queries, so there is only one in this time once the catalog has not changed for as long. */
+    private static final long QUIET_MILLIS = 60_000;
+
     /** A bundle begins this far ahead, so a site that is in reach has it in time. The other hub has a round or two to copy it. */
     private static final long LEAD_MILLIS = 15_000;
 
@@ -52,6 +55,7 @@ public final class BundleManager {
     private final List<QueryDefinition> disowned = new ArrayList<>();
 
     private long roundAt = Now.LONG_AGO;
+    private long changedAt = Now.LONG_AGO;
 
     public BundleManager(
             String self,
@@ -71,11 +75,13 @@ public final class BundleManager {
 
     /** Call it once the entries that have arrived are stored, and before any window is evaluated. */
     public void poll(boolean isServing, Now now) {
+        changedAt = seen == catalogStore.catalog() ? changedAt : now.elapsed();
         followCatalog();
         delete(disowned.stream());
         disowned.clear();
         Fleet fleet = links.sites().fleet();
-        if (isServing && now.since(roundAt) >= ROUND_MILLIS && Feature.BUNDLES.isOnIn(fleet)) {
+        long pauseMillis = now.since(changedAt) < QUIET_MILLIS ? ROUND_MILLIS : QUIET_MILLIS;
+        if (isServing && now.since(roundAt) >= pauseMillis && Feature.BUNDLES.isOnIn(fleet)) {
             roundAt = now.elapsed();
             deleteUnused(fleet);
             // While the other hub cannot copy a bundle, the sites would report its members twice.

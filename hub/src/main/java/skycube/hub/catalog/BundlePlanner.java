@@ -39,6 +39,12 @@ final class BundlePlanner {
     /** A bundle that begins further ahead than this was made by a wrong clock. */
     private static final long MAX_AHEAD_MILLIS = 120_000;
 
+    /**
+     * A bundle stays while one of its windows waits for a site, and the sites go on totalling it. So a member that is in this many
+     * moves no more, and an absence has no growing cost.
+     */
+    static final int MAX_BUNDLES_OF_MEMBER = 6;
+
     /** A standing query that can be in a bundle. */
     record Candidate(BundleMember member, QueryDefinition query) {
         long length() {
@@ -76,6 +82,7 @@ final class BundlePlanner {
 
     private final String self;
     private final long time;
+    private final Set<Place> pinned = new HashSet<>();
     private final List<Unit> units = new ArrayList<>();
 
     /** How many of each bundle's members still need all that it is reported for. */
@@ -85,7 +92,12 @@ final class BundlePlanner {
         this.self = self;
         this.time = time;
         grouped(candidates, one -> new Place(one.member.family(), one.member.constants(), one.bundleAt(self, index)))
-                .forEach((place, queries) -> units.add(Unit.of(place, queries, time)));
+                .forEach((place, queries) -> {
+                    units.add(Unit.of(place, queries, time));
+                    if (index.entriesOf(self, queries.getFirst().member).size() >= MAX_BUNDLES_OF_MEMBER) {
+                        pinned.add(place);
+                    }
+                });
         for (Unit unit : units) {
             unit.place
                     .bundle
@@ -96,7 +108,9 @@ final class BundlePlanner {
 
     /** The bundles to add, for the windows from that time on. */
     List<Bundle> plan(long from) {
-        return grouped(units, unit -> List.of(unit.place.family, unit.refreshMillis)).values().stream()
+        List<Unit> movable =
+                units.stream().filter(unit -> !pinned.contains(unit.place)).toList();
+        return grouped(movable, unit -> List.of(unit.place.family, unit.refreshMillis)).values().stream()
                 .flatMap(alike -> byLengths(toMove(alike)).stream())
                 .flatMap(alike -> pack(alike).stream())
                 .map(members -> bundleOf(members, from))
