@@ -22,13 +22,13 @@ import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /**
- * Adds and deletes this hub's bundles, so that <b>no window changes its view</b> here. A hub uses only the bundles that it has made on its
- * present disk. It makes them only for windows that have not begun, and deletes one only when no unfinished window is in it.
+ * Adds and deletes this hub's bundles, so that <b>no window changes its view</b> here. A hub uses just the bundles that its
+ * present disk has noted, and keeps the catalog in line with that. It makes them only for windows that have not begun, and deletes one only when no unfinished window is in it.
  *
  * <p>The fleet's first hub chooses the members, and the other copies its choice. That saves bytes, and no answer depends on it.
  *
  * <pre>
- * '&amp;' id   this hub has made the bundle with that id
+ * '&amp;' id   this hub uses the bundle with that id
  * </pre>
  */
 public final class BundleManager {
@@ -92,24 +92,43 @@ public final class BundleManager {
     }
 
     private void followCatalog() {
+        if (seen == catalogStore.catalog()) {
+            return;
+        }
+        BundleIndex.carriersIn(catalogStore.catalog().removedSince(seen)).forEach(this::renewIfLost);
         Catalog before = seen;
         seen = catalogStore.catalog();
-        List<QueryDefinition> removed = seen == before ? List.of() : BundleIndex.carriersIn(seen.removedSince(before));
-        var added = new ArrayList<>(seen == before ? List.of() : BundleIndex.carriersIn(seen.addedSince(before)));
+        List<QueryDefinition> removed = BundleIndex.carriersIn(seen.removedSince(before));
+        var added = new ArrayList<>(BundleIndex.carriersIn(seen.addedSince(before)));
         if (!removed.isEmpty() || !added.isEmpty()) {
-            added.stream().filter(this::isDisowned).forEach(disowned::add);
+            added.stream()
+                    .filter(one -> one.bundle().orElseThrow().hub().equals(self) && !isNoted(one))
+                    .forEach(disowned::add);
             added.removeAll(disowned);
-            store.write(removed.stream()
-                    .filter(old -> seen.find(old.id()).isEmpty())
-                    .<Store.Change>map(old -> new Store.Remove(keyOf(old.id())))
-                    .toList());
             index = index.after(removed, added);
             plans.setBundles(member -> index.entriesOf(self, member));
         }
     }
 
-    private boolean isDisowned(QueryDefinition carrier) {
-        return carrier.bundle().orElseThrow().hub().equals(self) && store.get(keyOf(carrier.id())) == null;
+    /** A hub on an old disk can still use a bundle that it has deleted since. It adds that again, in the same place among its others. */
+    private void renewIfLost(QueryDefinition removed) {
+        if (catalogStore.catalog().find(removed.id()).isEmpty() && isNoted(removed)) {
+            if (links.sites().fleet().hub(self).isPresent()) {
+                writer.learn(List.of(noted(removed.bundle().orElseThrow(), removed.createdAt())));
+            }
+            store.write(List.of(new Store.Remove(keyOf(removed.id()))));
+        }
+    }
+
+    private boolean isNoted(QueryDefinition carrier) {
+        return store.get(keyOf(carrier.id())) != null;
+    }
+
+    /** The caller adds it to the catalog, so the note is on the disk no later than the bundle. */
+    private QueryDefinition noted(Bundle bundle, long createdAt) {
+        QueryDefinition carrier = QueryDefinition.of(bundle, writer.takeId(), createdAt);
+        store.write(List.of(new Store.Put(keyOf(carrier.id()), new byte[0])));
+        return carrier;
     }
 
     private void deleteUnused(Fleet fleet) {
@@ -132,6 +151,7 @@ public final class BundleManager {
     private void delete(Stream<QueryDefinition> carriers) {
         List<DeletedIds> ids = carriers.map(DeletedIds::of).toList();
         if (!ids.isEmpty()) {
+            ids.forEach(one -> store.write(List.of(new Store.Remove(keyOf(one.first())))));
             writer.learn(ids);
             followCatalog();
         }
@@ -176,15 +196,14 @@ public final class BundleManager {
         return copies;
     }
 
-    /** Each is newer than all before it, whatever the clock says. The note of a bundle is on the disk no later than the bundle. */
+    /** Each is newer than all before it, whatever the clock says. */
     private void store(List<Bundle> bundles, long time) {
         long newest = index.all().isEmpty()
                 ? time
                 : Math.max(time, index.all().getFirst().carrier().createdAt());
         var carriers = new ArrayList<QueryDefinition>();
         for (Bundle bundle : bundles) {
-            carriers.add(QueryDefinition.of(bundle, writer.takeId(), ++newest));
-            store.write(List.of(new Store.Put(keyOf(carriers.getLast().id()), new byte[0])));
+            carriers.add(noted(bundle, ++newest));
         }
         writer.learn(carriers);
         followCatalog();

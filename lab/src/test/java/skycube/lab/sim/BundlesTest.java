@@ -72,6 +72,20 @@ class BundlesTest {
                         .matches(bundle -> bundle.from() > EPOCH + 48_000));
     }
 
+    /** It may have shown windows from the first bundle again before it hears that it had deleted that. */
+    @Test
+    void aHubOnAnOldDiskKeepsTheBundleThatItHadThen() {
+        Scenario scenario = Scenario.calm(LOAD, family(4)).with(Kind.ROLL_BACK_HUB, 0, 90, 2, 55_000);
+
+        runUntil(
+                scenario,
+                100,
+                simulation -> assertThat(bundlesAtASite(simulation))
+                        .filteredOn(bundle -> bundle.hub().equals("east") && bundle.from() < EPOCH + 40_000)
+                        .singleElement()
+                        .matches(bundle -> bundle.members().size() == MEMBERS));
+    }
+
     /** The first member is the victim, and so is a listing that fills the thin links. */
     @Test
     @Slow

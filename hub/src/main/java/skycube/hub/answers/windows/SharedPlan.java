@@ -28,7 +28,6 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
-import skycube.hub.model.BundleIndex;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
@@ -127,18 +126,6 @@ public final class SharedPlan {
             pendingAnswers.values().forEach(PendingAnswer::onFleetChanged);
             backlogs().forEach(WindowBacklog::wantAll);
         }
-    }
-
-    /** A window that is open changes its view only if this hub has gone back to an old disk, or was removed. */
-    void setBundles(List<BundleIndex.Entry> newestFirst) {
-        Map<PendingAnswer, WindowId> before = new LinkedHashMap<>();
-        pendingAnswers.values().forEach(pending -> before.put(pending, pending.windowId()));
-        views.setBundles(newestFirst);
-        before.forEach((pending, id) -> {
-            if (!pending.windowId().equals(id)) {
-                pending.onFleetChanged();
-            }
-        });
     }
 
     public ReportedViews reportedViews() {

@@ -108,7 +108,7 @@ public final class SharedPlans implements KnownViews {
         for (SharedPlan plan : all()) {
             if (!bundlesOf(plan).equals(plan.reportedViews().bundles())) {
                 unindex(plan);
-                plan.setBundles(bundlesOf(plan));
+                plan.reportedViews().setBundles(bundlesOf(plan));
                 index(plan);
             }
         }
@@ -412,7 +412,7 @@ public final class SharedPlans implements KnownViews {
         SharedPlan sharedPlan = byPlan.computeIfAbsent(
                 plan.fingerprint(), _ -> new SharedPlan(plan, panes, fleet, selections, dueQueue));
         if (sharedPlan.queries().isEmpty()) {
-            sharedPlan.setBundles(bundlesOf(sharedPlan));
+            sharedPlan.reportedViews().setBundles(bundlesOf(sharedPlan));
             index(sharedPlan);
         }
         if (mayHaveOtherFinals) {
