@@ -155,6 +155,7 @@
 - [Histograms that are fine only near their percentiles](decisions/percentile-bands.md)
 - [How bytes grow, what a failover costs, and when the backlog will be done](decisions/scaling.md)
 - [Rules on ratios at 60 and 300 sites](decisions/rules-at-many-sites.md)
+- [Sliding windows share their slides at the site](decisions/shared-slides.md)
 - [The link controller: a measured rate, not a ladder](decisions/link-controller.md)
 - [The relay: each fact crosses a thin link once](decisions/relay.md)
 - [Top-k: ask, or send the view whole](decisions/top-k.md)

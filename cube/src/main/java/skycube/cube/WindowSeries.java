@@ -24,6 +24,15 @@ public record WindowSeries(long length, long slide, long first) {
         return new Span(start, start + length);
     }
 
+    public boolean overlaps() {
+        return slide < length;
+    }
+
+    /** Whether the two differ at most in where they begin. */
+    public boolean hasSameRhythm(WindowSeries other) {
+        return length == other.length && slide == other.slide && (first - other.first) % slide == 0;
+    }
+
     public boolean has(Span window) {
         return window.length() == length && window.start() >= first && (window.start() - first) % slide == 0;
     }

@@ -25,7 +25,7 @@ public interface Cube {
      * The cube at one position of the log.
      *
      * @param increments for each view that is ready, by {@link View#id}: by the start of their slice, the totals of the
-     *     records since the cut before. For a view that was not in that cut they mean nothing. Nobody may write to
+     *     records since the cut before. A large slice may come in parts, under its next milliseconds. For a view that was not in that cut they mean nothing. Nobody may write to
      *     them. A view that drops out of a cut has lost its continuity.
      * @param behind the views that must not be reported at this position, since their expressions are still being worked out.
      *     A later cut brings the increments that they lack

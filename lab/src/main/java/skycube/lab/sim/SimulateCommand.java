@@ -62,6 +62,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--panes", description = "Asks sliding listings, which the sites report by panes.")
     private boolean panes;
 
+    // Finds bugs in the slides that a site's sliding windows share. It is off so that recorded seeds keep their
+    // queries. Turn it on after a change to the uplink. See journal/decisions/shared-slides.md.
+    @Option(names = "--sliding", description = "Gives every query a window of 4 to 15 slides.")
+    private boolean sliding;
+
     @Option(
             names = "--sites",
             paramLabel = "N",
@@ -176,7 +181,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario asked = panes ? SlidingQueryScenarios.in(draw(seed)) : draw(seed);
+        Scenario drawn = sliding ? SlidingQueryScenarios.withManySlides(draw(seed)) : draw(seed);
+        Scenario asked = panes ? SlidingQueryScenarios.in(drawn) : drawn;
         Scenario bundled = bundles ? BundleScenarios.in(asked) : asked;
         Scenario read = visits ? ReaderVisits.in(bundled) : bundled;
         Scenario absent = absences ? AbsenceScenarios.in(read) : read;

@@ -9,13 +9,13 @@ import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 
-/** Gives a scenario listings that the sites report by panes, in place of its own queries. */
+/** Gives a scenario sliding queries in place of its own. */
 final class SlidingQueryScenarios {
     private static final long SLIDE_MILLIS = 5_000;
 
     private SlidingQueryScenarios() {}
 
-    /** One listing is also asked as bounded, so its windows are reported whole too. Another has a query whose windows are its panes. */
+    /** The queries are listings that the sites report by panes. One is also asked as bounded, so its windows are reported whole too. Another has a query whose windows are its panes. */
     static Scenario in(Scenario base) {
         var random = new SplittableRandom(base.seed());
         QueryModel byStatus = QueryModel.by("status", SelectedValue.HITS, SelectedValue.FASTEST);
@@ -26,6 +26,29 @@ final class SlidingQueryScenarios {
                         sliding(byStatus, false, 0, random),
                         sliding(byStatus, true, 0, random))
                 : List.of(StandingQuery.of(byDomain, 5), sliding(byDomain, false, random.nextInt(90_000), random));
+        return with(base, queries);
+    }
+
+    /** The queries are the scenario's own, with windows of many slides. Some begin before the records, so that all those are open. */
+    static Scenario withManySlides(Scenario base) {
+        var random = new RandomChoices(base.seed());
+        return with(
+                base,
+                base.queries().stream()
+                        .map(query -> new StandingQuery(
+                                query.question(),
+                                SLIDE_MILLIS * random.one(4, 4, 6, 6, 12, 15),
+                                SLIDE_MILLIS,
+                                query.refreshMillis(),
+                                query.bounded(),
+                                query.putAt(),
+                                random.nextBoolean() ? query.since() : OptionalLong.of(query.putAt() - 70_000),
+                                query.deleteAt(),
+                                query.streamed()))
+                        .toList());
+    }
+
+    private static Scenario with(Scenario base, List<StandingQuery> queries) {
         return new Scenario(
                 base.seed(),
                 base.sites(),

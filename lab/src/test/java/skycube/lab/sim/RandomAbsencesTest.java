@@ -36,6 +36,13 @@ class RandomAbsencesTest {
                 4, seed -> Simulation.run(AbsenceScenarios.in(SlidingQueryScenarios.in(Scenario.of(seed)))));
     }
 
+    @Test
+    void withSlidingRankingsThresholdsAndPercentiles() {
+        assertSeedsParkAndPass(
+                3,
+                seed -> Simulation.run(AbsenceScenarios.in(SlidingQueryScenarios.withManySlides(Scenario.of(seed)))));
+    }
+
     private static void assertSeedsParkAndPass(int seeds, LongFunction<Outcome> run) {
         List<Outcome> outcomes =
                 LongStream.rangeClosed(1, seeds).parallel().mapToObj(run).toList();

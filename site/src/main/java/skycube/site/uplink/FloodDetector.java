@@ -2,8 +2,11 @@ package skycube.site.uplink;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.Supplier;
 import skycube.cube.Column;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyedTotals;
@@ -69,19 +72,37 @@ final class FloodDetector {
         return isFlooded || (followsFlood && areMostSingle());
     }
 
-    void add(KeyedTotals groups) {
-        if (isFlooded || groups.size() < LEAST_GROUPS) {
-            return;
+    /** Returns the records of those groups that are in the sample, by their keys' hashes. */
+    static Long2LongMap sampleOf(KeyedTotals groups) {
+        if (groups.size() < LEAST_GROUPS) {
+            return Long2LongMaps.EMPTY_MAP;
         }
+        var sample = new Long2LongOpenHashMap();
         var key = new GroupKeyBuilder();
         for (int row = 0; row < groups.size(); row++) {
             key.clear().encoded(groups.keys(), row);
             long hash = HASHER.hashBytesToLong(key.bytes(), 0, key.length());
             if (hash % KEYS_PER_SAMPLE == 0) {
-                long before = recordsByHash.addTo(hash, groups.get(row, 0));
-                singles += (before + groups.get(row, 0) == 1 ? 1 : 0) - (before == 1 ? 1 : 0);
+                sample.addTo(hash, groups.get(row, 0));
             }
         }
+        return sample;
+    }
+
+    /** Adds what another has seen of a part of the window. One that has fired has stopped looking. */
+    void add(FloodDetector part) {
+        add(() -> part.recordsByHash);
+        isFlooded |= part.isFlooded;
+    }
+
+    void add(Supplier<Long2LongMap> sample) {
+        if (isFlooded) {
+            return;
+        }
+        sample.get().forEach((hash, records) -> {
+            long before = recordsByHash.addTo(hash, records);
+            singles += (before + records == 1 ? 1 : 0) - (before == 1 ? 1 : 0);
+        });
         isFlooded =
                 (singles > FLOOD_GROUPS / KEYS_PER_SAMPLE && areMostSingle()) || recordsByHash.size() > MOST_SAMPLES;
     }

@@ -518,6 +518,9 @@ final class FrameScheduler implements FrameSource {
                 .filter(outbox -> outbox.deferredGroups() > 0)
                 .sorted(Comparator.comparingInt(WindowOutbox::deferredGroups))
                 .forEach(outbox -> outbox.mergeDeferred(timer::hasFrameTime));
+        channels.active().stream()
+                .takeWhile(_ -> timer.hasFrameTime())
+                .forEach(channel -> channel.windows().outboxes().catchUp(timer::hasFrameTime));
     }
 
     private long withinCredit(long bytes) {

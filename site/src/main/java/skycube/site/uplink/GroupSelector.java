@@ -30,6 +30,14 @@ record GroupSelector(WithheldTotals withholding, long[] totals, boolean isSealed
         return count > limit;
     }
 
+    /** Counts each group's values above that threshold, which would take the next report seconds. */
+    void prepareCountsFor(SendThreshold threshold) {
+        if (threshold.measure() >= totals.length) {
+            var _ = passesMoreThan(
+                    Integer.MAX_VALUE, threshold, withholding.cells().allRows());
+        }
+    }
+
     BitSet passing(SendThreshold threshold, Supplier<BitSet> among) {
         withholding
                 .cold()

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import skycube.cube.Fold;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyedTotals;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.Totals;
 import skycube.cube.ViewShape;
@@ -29,6 +30,11 @@ final class IndexedPartial {
 
     /** By group, the result of {@link #count} plus one, or 0 if it has not been asked for. Each report asks for them all. */
     private final Map<CountAboveBucket, Totals> knownCounts = new LinkedHashMap<>();
+
+    /** Hears of one bucket of a group's histogram. */
+    interface BucketReader {
+        void accept(int bucket, long count);
+    }
 
     /** For each group, a linked list of its rows in one histogram. A link is a row plus one, so 0 ends a list. */
     private static final class BucketLists {
@@ -111,6 +117,38 @@ final class IndexedPartial {
         }
     }
 
+    /** Adds that group to the target, with its buckets. */
+    void copy(int group, PartialTotals target) {
+        target.groups().add(groups(), group);
+        for (int distribution = 0; distribution < lists.size(); distribution++) {
+            KeyedTotals from = partial.histograms().get(distribution);
+            KeyedTotals to = target.histograms().get(distribution);
+            listsOf(distribution).forEachBucketOf(group, bucket -> to.add(from, bucket));
+        }
+    }
+
+    /** How many buckets that group has in all its histograms. It may be {@link NumberedKeySet#ABSENT}. */
+    int bucketsOf(int group) {
+        int[] count = {0};
+        for (int distribution = 0; group != NumberedKeySet.ABSENT && distribution < lists.size(); distribution++) {
+            listsOf(distribution).forEachBucketOf(group, _ -> count[0]++);
+        }
+        return count[0];
+    }
+
+    /** Shows that group's buckets that have values. */
+    void forEachBucket(int group, int distribution, BucketReader reader) {
+        KeyedTotals histogram = partial.histograms().get(distribution);
+        int keyLength = groups().keys().length(group);
+        var key = new GroupKeyBuilder();
+        listsOf(distribution).forEachBucketOf(group, row -> {
+            if (histogram.get(row, 0) > 0) {
+                byte[] bytes = key.clear().encoded(histogram.keys(), row).bytes();
+                reader.accept((int) GroupKeyBuilder.integerAt(bytes, keyLength), histogram.get(row, 0));
+            }
+        });
+    }
+
     /** It reads a group's buckets only the first time. */
     synchronized long count(int group, CountAboveBucket values) {
         if (knownCounts.size() == MOST_THRESHOLDS && !knownCounts.containsKey(values)) {
@@ -135,15 +173,8 @@ final class IndexedPartial {
     }
 
     private long countBuckets(int group, CountAboveBucket values) {
-        KeyedTotals histogram = partial.histograms().get(values.distribution());
-        int keyLength = groups().keys().length(group);
         long[] count = {0};
-        listsOf(values.distribution()).forEachBucketOf(group, row -> {
-            if (histogram.get(row, 0) > 0
-                    && GroupKeyBuilder.integerAt(histogram.keys().get(row), keyLength) > values.bucket()) {
-                count[0] += histogram.get(row, 0);
-            }
-        });
+        forEachBucket(group, values.distribution(), (bucket, more) -> count[0] += bucket > values.bucket() ? more : 0);
         return count[0];
     }
 

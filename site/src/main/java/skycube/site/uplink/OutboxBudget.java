@@ -1,11 +1,15 @@
 package skycube.site.uplink;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import skycube.cube.PartialTotals;
 
 /**
  * Bounds what all outboxes hold, on the heap and in the spill. All of it can be loaded again, so the views that hold the
@@ -52,7 +56,21 @@ public final class OutboxBudget {
         shed(channels, ViewReporter::heldBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.held()));
         shed(channels, ViewReporter::overlapBytes, overlapRoom, outboxes -> outboxes.summarize(outboxes.overlapping()));
         shed(channels, channel -> channel.windows().outboxes().queuedBytes(), room / 2, ViewOutboxes::forgetQueued);
-        shed(channels, ViewReporter::openBytes, room, outboxes -> outboxes.summarize(outboxes.open()));
+        shed(channels, ViewReporter::openBytes, room, outboxes -> outboxes.summarize(outboxes.openOrInSlides()));
+    }
+
+    /** What those outboxes take together. An increment in which several have a lot counts once. */
+    static long memoryBytesOf(List<WindowOutbox> outboxes) {
+        Set<PartialTotals> counted = Collections.newSetFromMap(new IdentityHashMap<>(0));
+        long bytes = 0;
+        for (WindowOutbox outbox : outboxes) {
+            bytes += outbox.memoryBytes();
+            for (PartialTotals increment :
+                    outbox.withheld().lots().map(lot -> lot.table().partial()).toList()) {
+                bytes -= counted.add(increment) ? 0 : increment.memoryBytes();
+            }
+        }
+        return bytes;
     }
 
     static boolean holdsAnything(ViewReporter channel) {

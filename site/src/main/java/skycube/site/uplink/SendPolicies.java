@@ -1,13 +1,16 @@
 package skycube.site.uplink;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skycube.cube.GroupKey;
 import skycube.cube.Now;
 import skycube.cube.ViewDemand;
 import skycube.wire.OrderMessage.Steer;
@@ -59,10 +62,24 @@ final class SendPolicies {
             steered.stream()
                     .filter(outbox -> !outbox.isSealed() && !steer.watchByTag().isEmpty())
                     .limit(2)
-                    .forEach(outbox -> watch.addAll(outbox.groupsWith(new IntOpenHashSet(steer.watchByTag()))));
+                    .forEach(outbox ->
+                            watch.addAll(groupsWith(outbox.withheld(), new IntOpenHashSet(steer.watchByTag()))));
             policy.steer(steer);
             policy.watched().addAll(watch);
             steered.forEach(outbox -> outbox.onSteer(watch, finer));
         }
+    }
+
+    /** Returns the groups that have one of those tags, but not many more than there are tags. */
+    private static List<GroupKey> groupsWith(WithheldTotals withheld, IntSet tags) {
+        return withheld.slides()
+                .map(WindowSlides::keys)
+                .orElseGet(() -> Stream.of(withheld.cells().keys()))
+                .flatMap(keys -> IntStream.range(0, Math.min(keys.size(), WindowOutbox.MANY_GROUPS))
+                        .mapToObj(row -> new GroupKey(keys.get(row))))
+                .filter(group -> tags.contains(Steer.tagOf(group)))
+                .distinct()
+                .limit(2L * tags.size())
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package skycube.site.uplink;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.HashOrderedKeys;
@@ -20,6 +21,7 @@ final class SharedTotalsDelta {
     private long @Nullable [] totals;
     private @Nullable HashOrderedKeys hashedKeys;
     private @Nullable BitSet smallRows;
+    private @Nullable Long2LongMap floodSample;
 
     SharedTotalsDelta(PartialTotals partial, ViewShape shape) {
         this(new IndexedPartial(partial, shape), shape);
@@ -45,6 +47,11 @@ final class SharedTotalsDelta {
             groups().survey(groups().allRows(), shape.identities(), totals);
         }
         return totals;
+    }
+
+    Long2LongMap floodSample() {
+        floodSample = floodSample != null ? floodSample : FloodDetector.sampleOf(groups());
+        return floodSample;
     }
 
     HashOrderedKeys hashedKeys() {

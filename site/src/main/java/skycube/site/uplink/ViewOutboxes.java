@@ -1,5 +1,6 @@
 package skycube.site.uplink;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewShape;
+import skycube.cube.WindowSeries;
 import skycube.site.Cube;
 import skycube.wire.SendThreshold;
 
@@ -27,7 +30,11 @@ final class ViewOutboxes {
     private final SendPolicies policies;
     private final BiFunction<Span, Cube.Overflow, CompletableFuture<PartialTotals>> loader;
     private final SortedMap<Span, WindowOutbox> outboxes = new TreeMap<>();
-    private final SortedMap<Span, WindowLoad> loads = new TreeMap<>();
+    private final SortedMap<Span, OutboxLoad> loads = new TreeMap<>();
+    /** Each load of a sliding series begins new ones, and windows that begin later join the newest that suit them. */
+    private final List<SharedSlides> slides = new ArrayList<>();
+
+    private final List<SlideLoads> slideLoads = new ArrayList<>();
     /** The open windows that end by this time are open only because the seal is held. */
     private long heldUpTo = Long.MIN_VALUE;
 
@@ -78,6 +85,40 @@ final class ViewOutboxes {
         return open.window().end() <= heldUpTo;
     }
 
+    /** What all shared slides will hold once increments of that size have been added. */
+    long slideBytes(long pendingBytes) {
+        return slides.stream()
+                .mapToLong(SharedSlides::memoryBytes)
+                .map(bytes -> bytes == 0 ? 0 : bytes + pendingBytes)
+                .sum();
+    }
+
+    /** The part of that which only {@linkplain #held held} windows need. */
+    long heldSlideBytes() {
+        return slides.stream().mapToLong(one -> one.memoryBytesBefore(heldUpTo)).sum();
+    }
+
+    /** The open windows, and the sealed ones that keep shared slides in memory. */
+    Stream<WindowOutbox> openOrInSlides() {
+        return all().stream()
+                .filter(outbox -> !outbox.isSealed() || outbox.slides().isPresent());
+    }
+
+    void catchUp(BooleanSupplier hasTime) {
+        slides.removeIf(one -> !one.hasWindows());
+        slides.forEach(one -> one.catchUp(hasTime));
+    }
+
+    /** Call it before the windows start over for a new chain. */
+    void takeBackSharedBlocks() {
+        slides.forEach(SharedSlides::takeBackSent);
+    }
+
+    /** Call it just before the finished loads are taken. */
+    void pollSlideLoads() {
+        slideLoads.removeIf(SlideLoads::poll);
+    }
+
     /** One that has withheld nothing so far takes no room, and stays as it is. */
     void summarize(Stream<WindowOutbox> chosen) {
         chosen.filter(outbox -> outbox.withheldGroups() > 0 || loads.containsKey(outbox.window()))
@@ -118,7 +159,7 @@ final class ViewOutboxes {
     }
 
     boolean isLoadingWhole() {
-        return loads.values().stream().anyMatch(WindowLoad::isWhole);
+        return loads.values().stream().anyMatch(OutboxLoad::isWhole);
     }
 
     boolean isLoading() {
@@ -142,7 +183,10 @@ final class ViewOutboxes {
 
     /** Unlike {@link #load}, it gives the window no outbox, and leaves the result to the caller. */
     WindowLoad beginLoad(Span window, long roomBytes) {
-        SendPolicy policy = policies.of(window.length());
+        return beginLoad(window, policies.of(window.length()), roomBytes);
+    }
+
+    private WindowLoad beginLoad(Span window, SendPolicy policy, long roomBytes) {
         return new WindowLoad(
                 () -> new WindowOutbox(window, shape, policy, coarsener),
                 roomBytes,
@@ -157,7 +201,7 @@ final class ViewOutboxes {
         for (WindowOutbox outbox : all()) {
             Span window = outbox.window();
             if (outbox.deferredGroups() > 0 && outbox.isSealed() && !outbox.isChanged() && !isLoading(window)) {
-                var borrower = new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
+                WindowOutbox borrower = blank(window);
                 List<SendThreshold> thresholds = outbox.thresholdsInForce();
                 outbox.lendGroupsTo(borrower);
                 Supplier<PartialTotals> work = () -> {
@@ -170,9 +214,36 @@ final class ViewOutboxes {
         }
     }
 
-    WindowOutbox of(Span window) {
+    /** The outbox of a window of that series. If there is none, the window must have had no records so far. */
+    WindowOutbox of(Span window, WindowSeries series) {
+        if (find(window) instanceof WindowOutbox known) {
+            return known;
+        }
+        WindowOutbox outbox = of(window);
+        if (series.overlaps()) {
+            outbox.withheld()
+                    .join(
+                            slides.reversed().stream()
+                                    .filter(one -> one.suits(series) && one.hasWindows())
+                                    .findFirst()
+                                    .orElseGet(() -> beginSlides(series)),
+                            window);
+        }
+        return outbox;
+    }
+
+    private SharedSlides beginSlides(WindowSeries series) {
+        slides.add(new SharedSlides(series, shape));
+        return slides.getLast();
+    }
+
+    private WindowOutbox blank(Span window) {
+        return new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
+    }
+
+    private WindowOutbox of(Span window) {
         return outboxes.computeIfAbsent(window, _ -> {
-            var outbox = new WindowOutbox(window, shape, policies.of(window.length()), coarsener);
+            WindowOutbox outbox = blank(window);
             if (open().anyMatch(earlier -> earlier.flood().isFlooded())) {
                 outbox.flood().expectFlood();
             }
@@ -182,17 +253,38 @@ final class ViewOutboxes {
 
     void forget(WindowOutbox outbox) {
         outboxes.remove(outbox.window());
-        if (loads.remove(outbox.window()) instanceof WindowLoad load) {
+        outbox.withheld().leaveSlides();
+        if (loads.remove(outbox.window()) instanceof OutboxLoad load) {
             load.cancel();
         }
     }
 
-    /** All load at once, so each pane, or window that overlaps, gets a share of the room. It is doubled, since the newer ones are smaller. */
+    /** Loads windows that do not overlap. */
     void loadOpen(List<Span> windows, boolean arePanes) {
         for (Span window : windows) {
             long undivided = isDiskShort ? overlapBytes : WindowLoad.ANY_SIZE;
-            load(window, arePanes || overlaps(window) ? overlapBytes / Math.ceilDiv(windows.size(), 2) : undivided);
+            load(window, arePanes ? roomForOneOf(windows) : undivided);
         }
+    }
+
+    /** Loads windows of a sliding series, which have records only in those slides. */
+    void loadOpen(List<Span> windows, WindowSeries series, List<Span> spans) {
+        if (!windows.isEmpty()) {
+            SharedSlides shared = beginSlides(series);
+            SendPolicy policy = policies.of(series.length());
+            long room = isDiskShort ? roomForOneOf(spans) : WindowLoad.ANY_SIZE;
+            slideLoads.add(new SlideLoads(shared, spans, span -> beginLoad(span, policy, room), this::blank));
+            for (Span window : windows) {
+                WindowOutbox outbox = of(window);
+                outbox.withheld().join(shared, window);
+                loads.put(window, slideLoads.getLast().of(outbox));
+            }
+        }
+    }
+
+    /** All load at once, so each gets a share of the room. It is doubled, since the newer ones are smaller. */
+    private long roomForOneOf(List<Span> spans) {
+        return overlapBytes / Math.max(1, Math.ceilDiv(spans.size(), 2));
     }
 
     List<Span> loading() {
@@ -212,9 +304,9 @@ final class ViewOutboxes {
     void boundIfSlow(Span window, Now now) {
         if (find(window) instanceof WindowOutbox outbox
                 && outbox.awaitsFirstReport()
-                && loads.get(window) instanceof WindowLoad load) {
-            if (outbox.isSealed()) {
-                load.hurry(now);
+                && loads.get(window) instanceof OutboxLoad load) {
+            if (outbox.isSealed() && load instanceof WindowLoad whole) {
+                whole.hurry(now);
             }
             load.pollBounds(now).ifPresent(outbox::reportBeforeLoad);
         }
@@ -226,8 +318,8 @@ final class ViewOutboxes {
 
     /** Hands over the load of that window if it has ended, well or badly. */
     @Nullable
-    WindowLoad takeFinishedLoad(Span window, Now now) {
-        WindowLoad load = loads.get(window);
+    OutboxLoad takeFinishedLoad(Span window, Now now) {
+        OutboxLoad load = loads.get(window);
         if (load == null || !load.result().isDone()) {
             return null;
         }

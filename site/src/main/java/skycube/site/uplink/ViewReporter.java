@@ -2,7 +2,6 @@ package skycube.site.uplink;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -19,7 +18,6 @@ import skycube.cube.ViewDemand;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
 import skycube.site.Cube;
-import skycube.site.uplink.BandedHistograms.Cell;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
@@ -30,9 +28,6 @@ import skycube.wire.Report.Status;
  * position and sends more of what was withheld, so it can only tighten an answer.
  */
 final class ViewReporter {
-    private static final int LONG_KEY_BYTES = 256;
-    private static final long MAX_SHARED_EXCESS_BYTES = 16 << 20;
-
     private final View view;
     private final long idOnLink;
     private final long idInCube;
@@ -168,7 +163,8 @@ final class ViewReporter {
 
     /** About what its open windows will hold after the next refresh. */
     long openBytes() {
-        return bytesAfterRefresh(windows.outboxes().open());
+        ViewOutboxes outboxes = windows.outboxes();
+        return bytesAfterRefresh(outboxes.open()) + outboxes.slideBytes(pendingBytes());
     }
 
     /** The part of that which they hold only because they overlap. */
@@ -178,7 +174,7 @@ final class ViewReporter {
 
     /** The part of {@link #openBytes} in windows that are open only because the seal is held. */
     long heldBytes() {
-        return bytesAfterRefresh(windows.outboxes().held());
+        return bytesAfterRefresh(windows.outboxes().held()) + windows.outboxes().heldSlideBytes();
     }
 
     boolean isInCut() {
@@ -334,10 +330,11 @@ final class ViewReporter {
     private long bytesAfterRefresh(Stream<WindowOutbox> chosen) {
         List<WindowOutbox> outboxes = chosen.toList();
         long growing = outboxes.stream()
-                .filter(outbox ->
-                        outbox.withheldGroups() > 0 && !windows.outboxes().isHeld(outbox))
+                .filter(outbox -> outbox.withheldGroups() > 0
+                        && outbox.slides().isEmpty()
+                        && !windows.outboxes().isHeld(outbox))
                 .count();
-        return WindowOutbox.memoryBytesOf(outboxes) + growing * pendingBytes();
+        return OutboxBudget.memoryBytesOf(outboxes) + growing * pendingBytes();
     }
 
     private long report(
@@ -360,6 +357,8 @@ final class ViewReporter {
             return 0;
         }
         hasReportedSeries = !series.isEmpty();
+        named.forEach(WindowOutbox::passWishesToSlides);
+        windows.outboxes().catchUp(draft.timer().beginTurnOfView());
         var statuses = new ArrayList<Status>();
         for (WindowOutbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(WindowOutbox::withheldGroups))
@@ -375,68 +374,9 @@ final class ViewReporter {
         return bytes;
     }
 
-    /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
     private List<Block> handOutIncrements(int maxCells, BooleanSupplier hasTime) {
-        List<PartialTotals> all = pendingIncrements().toList();
-        boolean fits = all.stream().mapToLong(SizeEstimator::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
-        int groups = all.stream()
-                .mapToInt(increment -> increment.groups().size())
-                .max()
-                .orElse(0);
-        // A hub takes a group in a block for exact, so a window must pass on all of a refresh's slices or none.
-        pending.forEach((slice, increments) ->
-                windows.follower().containing(slice).forEach(outbox -> increments.forEach(outbox::watchForFlood)));
-        var panes = new LinkedHashMap<List<WindowOutbox>, List<PartialTotals>>();
-        pending.forEach((slice, increments) -> {
-            var passing = new ArrayList<WindowOutbox>();
-            List<SharedTotalsDelta> shared = increments.stream()
-                    .map(one -> new SharedTotalsDelta(one, shape))
-                    .toList();
-            for (WindowOutbox outbox : windows.follower().containing(slice)) {
-
-                if (fits && windows.follower().isReportable(outbox) && outbox.passesOn(groups)) {
-                    passing.add(outbox);
-                } else {
-                    shared.forEach(increment -> outbox.add(increment, hasTime));
-                }
-            }
-            if (!passing.isEmpty()) {
-                panes.computeIfAbsent(passing, _ -> new ArrayList<>()).addAll(increments);
-            }
-        });
+        List<Block> blocks = new IncrementRouter(pending, shape, windows.follower(), maxCells).handOut(hasTime);
         pending.clear();
-        var blocks = new ArrayList<Block>();
-        panes.forEach((outboxes, increments) -> blocks.addAll(share(increments, outboxes)));
         return blocks;
-    }
-
-    /** A shared block crosses once, but a hub stores its keys for each window, and holds all that until it has synced it. */
-    private boolean hasTooLongKeysToShare(List<PartialTotals> increments) {
-        long excessBytes = increments.stream()
-                .map(increment -> increment.groups().keys())
-                .mapToLong(keys -> keys.keyBytes() - (long) LONG_KEY_BYTES * keys.size())
-                .sum();
-        return excessBytes > 0
-                && excessBytes
-                                * windows.follower()
-                                        .containing(pending.lastKey())
-                                        .size()
-                        > MAX_SHARED_EXCESS_BYTES;
-    }
-
-    /** It is one block, unless the windows have different runs of buckets to catch up on. */
-    private List<Block> share(List<PartialTotals> increments, List<WindowOutbox> outboxes) {
-        PartialTotals pane = increments.size() == 1 ? increments.getFirst() : PartialTotals.empty(shape);
-        if (increments.size() > 1) {
-            increments.forEach(pane::addAll);
-        }
-        var shared = new SharedTotalsDelta(pane, shape);
-        outboxes.forEach(outbox -> outbox.passOn(shared));
-        var alike = new LinkedHashMap<Optional<List<Cell>>, List<Span>>();
-        outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.inBands(pane), _ -> new ArrayList<>())
-                .add(outbox.window()));
-        return alike.entrySet().stream()
-                .map(some -> new Block(some.getValue(), BandedHistograms.replace(pane, some.getKey(), shape)))
-                .toList();
     }
 }

@@ -100,6 +100,7 @@ final class WindowAskHandler {
 
     /** Forgets all that a new chain cannot use. The caller must follow the series again before the next increment. */
     void startOver() {
+        outboxes.takeBackSharedBlocks();
         startOver(outbox -> !outboxes.isLoading(outbox.window()) && outbox.startOver());
         splittings.clear();
     }
@@ -118,7 +119,7 @@ final class WindowAskHandler {
     /** Whether a poll would find nothing to do, and no outbox that may send has anything to send. */
     boolean isIdle(Predicate<WindowOutbox> maySend) {
         for (WindowOutbox outbox : outboxes.all()) {
-            if ((outbox.backlog() > 0 && maySend.test(outbox)) || outbox.deferredGroups() > 0) {
+            if ((outbox.backlog() > 0 && maySend.test(outbox)) || outbox.deferredGroups() > 0 || outbox.isBehind()) {
                 return false;
             }
         }
@@ -167,6 +168,7 @@ final class WindowAskHandler {
      */
     boolean poll(Room room, Consumer<Span> onGone, Now now) {
         outboxes.mergeSealedIn(cube);
+        outboxes.pollSlideLoads();
         for (Span window : outboxes.loading()) {
             finishLoad(window, onGone, now);
             if (follower.awaits(window) || uncoveredLoads.contains(window)) {
@@ -212,14 +214,16 @@ final class WindowAskHandler {
 
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
     void forgetIdle(long since, long leastBytes) {
-        outboxes.all()
-                .removeIf(outbox -> outbox.isSealed()
+        outboxes.all().stream()
+                .filter(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
                         && !follower.awaits(outbox.window())
                         && !outboxes.isLoading(outbox.window())
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() >= leastBytes
-                        && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+                        && splittings.stream().noneMatch(one -> one.outbox() == outbox))
+                .toList()
+                .forEach(outboxes::forget);
     }
 
     /** A summary has no groups to give. But until its seal has been reported, only it keeps the window from passing for empty. */
@@ -249,7 +253,7 @@ final class WindowAskHandler {
 
     private void finishLoad(Span window, Consumer<Span> onGone, Now now) {
         if (outboxes.find(window) instanceof WindowOutbox outbox
-                && outboxes.takeFinishedLoad(window, now) instanceof WindowLoad load) {
+                && outboxes.takeFinishedLoad(window, now) instanceof OutboxLoad load) {
             finish(load.result(), outbox::adopt, failure -> onLoadFailed(outbox, failure, onGone, now));
         }
     }
@@ -276,7 +280,7 @@ final class WindowAskHandler {
 
     /** Totals that have loaded can never become exact once their values have expired. */
     private boolean finishSplitting(Splitting splitting, Consumer<Span> onGone) {
-        return finish(splitting.splits(), splitting.outbox()::onSplits, failure -> {
+        return finish(splitting.splits(), splits -> splitting.outbox().wanted().addSplits(splits), failure -> {
             if (failure instanceof ExpiredException) {
                 onGone.accept(splitting.outbox().window());
             }

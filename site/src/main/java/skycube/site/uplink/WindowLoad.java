@@ -16,7 +16,7 @@ import skycube.site.Cube;
  * The loading of one window. The cube's threads fill an outbox of its own, so that a flood costs the uplink's thread nothing.
  * If the window outgrows its room on the way, only bounds on its groups are kept.
  */
-final class WindowLoad implements Cube.Overflow {
+final class WindowLoad implements OutboxLoad, Cube.Overflow {
     /** The room of a window that is to be kept whole. */
     static final long ANY_SIZE = Long.MAX_VALUE;
 
@@ -78,8 +78,8 @@ final class WindowLoad implements Cube.Overflow {
         boundsReader = reader;
     }
 
-    /** Call it again and again while a report waits for the load. If that takes long, it reads bounds on what the load will bring. */
-    Optional<List<EncodedTotals.Bounds>> pollBounds(Now now) {
+    @Override
+    public Optional<List<EncodedTotals.Bounds>> pollBounds(Now now) {
         patientUntil = Math.min(patientUntil, now.elapsed() + PATIENCE_MILLIS);
         var reader = boundsReader;
         if (bounds == null && reader != null && now.elapsed() >= patientUntil) {
@@ -95,20 +95,24 @@ final class WindowLoad implements Cube.Overflow {
         patientUntil = Math.min(patientUntil, now.elapsed() + PATIENCE_WHEN_SEALED_MILLIS);
     }
 
-    CompletableFuture<WindowOutbox> result() {
+    @Override
+    public CompletableFuture<WindowOutbox> result() {
         return result;
     }
 
-    void cancel() {
+    @Override
+    public void cancel() {
         reading.cancel(false);
     }
 
-    boolean isWhole() {
+    @Override
+    public boolean isWhole() {
         return roomBytes == ANY_SIZE;
     }
 
-    /** Call it once the load is done. A failure may have been for lack of room. */
-    boolean wasLarge() {
+    /** A failure may have been for lack of room. */
+    @Override
+    public boolean wasLarge() {
         return result.isCompletedExceptionally()
                 || loaded.isSummarized()
                 || loaded.memoryBytes() >= WindowLoadAdmission.SMALL_BYTES;

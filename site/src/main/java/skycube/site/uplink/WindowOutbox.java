@@ -1,34 +1,23 @@
 package skycube.site.uplink;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Coarsener;
 import skycube.cube.DistributionValueRange;
-import skycube.cube.Fold;
 import skycube.cube.GroupKey;
 import skycube.cube.Now;
-import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.site.uplink.BandedHistograms.Cell;
-import skycube.wire.Bundle;
 import skycube.wire.OrderMessage.Ask;
-import skycube.wire.OrderMessage.Steer;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -39,16 +28,10 @@ final class WindowOutbox {
     /** This many groups or fewer cost less to send than to withhold. */
     static final int FEW_GROUPS = 32;
     /** A pass over this many groups is slow enough to be worth avoiding. */
-    private static final int MANY_GROUPS = 200_000;
+    static final int MANY_GROUPS = 200_000;
 
     /** Groups with this share of a window's records or of a sum decide whether its answers are of use. */
     static final double HEAVY_SHARE = 0.00005;
-
-    /** A listing is owed its groups by their counts, and a ranking by a sum needs only far larger shares than those. */
-    private static final double SUM_WEIGHT = 0.125;
-
-    /** The most that a brief report takes, beside those that were asked for by name. */
-    private static final int BRIEF_GROUPS = 5_000;
 
     /** A window that holds less merges quickly, so it never has {@link DeferredGroups}. */
     private static final long LEAST_DEFERRING_BYTES = 8 << 20;
@@ -63,9 +46,7 @@ final class WindowOutbox {
     private final long[] totals;
 
     private final WindowThresholds thresholds;
-    private final Set<GroupKey> askedGroups = new LinkedHashSet<>();
-    private BloomFilterAskHandler filters = new BloomFilterAskHandler();
-    private final Deque<RangeSplit> splits = new ArrayDeque<>();
+    private WantedGroups wanted;
 
     private long sealedAt = Status.OPEN;
     private long late;
@@ -74,11 +55,6 @@ final class WindowOutbox {
     private long firstFrame = -1;
     /** Whether the hub would have wrong bounds if the view's position advanced without a new status. */
     private boolean changed = true;
-
-    private boolean asked;
-
-    /** Wanted groups that the link had no room for; null if there are none. */
-    private @Nullable RowsByWeight leftOver;
 
     private long usedAt;
 
@@ -93,10 +69,49 @@ final class WindowOutbox {
         this.histograms = new BandedHistograms(shape, policy);
         this.totals = shape.identities();
         this.thresholds = new WindowThresholds(shape, policy, this::selector);
+        this.wanted = new WantedGroups(policy, thresholds, this::selector);
     }
 
     Span window() {
         return window;
+    }
+
+    /** Present if it slides, until it is summarized. */
+    Optional<SharedSlides> slides() {
+        return withholding.slides().map(WindowSlides::slides);
+    }
+
+    /** Tells its slides which groups it wants, before they catch up. */
+    void passWishesToSlides() {
+        withholding.slides().ifPresent(own -> thresholds.passOnTo(own, totals));
+    }
+
+    /** Whether its slides have yet to catch up. */
+    boolean isBehind() {
+        return withholding.slides().filter(WindowSlides::isBehind).isPresent();
+    }
+
+    /** Whether its reports have only its coverage and caps for now, and asks wait. */
+    private boolean hasOnlyCaps() {
+        return isReportedBeforeLoad() || isBehind();
+    }
+
+    boolean canNameGroups() {
+        return !isReportedBeforeLoad()
+                && withholding.slides().filter(WindowSlides::hasWaitingLots).isEmpty();
+    }
+
+    Collection<GroupKey> watched() {
+        return policy.watched();
+    }
+
+    /** Whoever adds or takes out groups must do so through this outbox. */
+    WithheldTotals withheld() {
+        return withholding;
+    }
+
+    WantedGroups wanted() {
+        return wanted;
     }
 
     boolean isSealed() {
@@ -108,7 +123,7 @@ final class WindowOutbox {
     }
 
     boolean isPressed() {
-        return leftOver != null;
+        return wanted.isPressed();
     }
 
     /** Whether the present chain has said nothing of it yet, and is about to. */
@@ -137,20 +152,6 @@ final class WindowOutbox {
         return withholding.memoryBytes() + histograms.memoryBytes();
     }
 
-    /** What those outboxes take together. An increment in which several have a lot counts once. */
-    static long memoryBytesOf(List<WindowOutbox> outboxes) {
-        Set<PartialTotals> counted = Collections.newSetFromMap(new IdentityHashMap<>(0));
-        long bytes = 0;
-        for (WindowOutbox outbox : outboxes) {
-            bytes += outbox.memoryBytes();
-            for (PartialTotals increment :
-                    outbox.withholding.lots().map(lot -> lot.table().partial()).toList()) {
-                bytes -= counted.add(increment) ? 0 : increment.memoryBytes();
-            }
-        }
-        return bytes;
-    }
-
     boolean isSummarized() {
         return withholding.isSummarized();
     }
@@ -162,20 +163,12 @@ final class WindowOutbox {
     /** Merges deferred groups until the time is up. After the last of them, a top-up brings the hub tight caps. */
     void mergeDeferred(BooleanSupplier hasTime) {
         withholding.mergeDeferred(isCrowded(), hasTime);
-        asked |= deferredGroups() == 0;
+        wanted.requirePassIf(deferredGroups() == 0);
     }
 
-    /** Counts each group's values above those thresholds, which would take the next report seconds. */
+    /** See {@link GroupSelector#prepareCountsFor}. */
     void prepareCountsFor(List<SendThreshold> expected) {
-        for (SendThreshold threshold : expected) {
-            if (threshold.measure() >= shape.width()) {
-                var _ = selector()
-                        .passesMoreThan(
-                                Integer.MAX_VALUE,
-                                threshold,
-                                withholding.cells().allRows());
-            }
-        }
+        expected.forEach(selector()::prepareCountsFor);
     }
 
     List<SendThreshold> thresholdsInForce() {
@@ -185,15 +178,15 @@ final class WindowOutbox {
     /** From now on it reports only its coverage and caps. Its groups must be loaded again once it is sealed. */
     void summarize() {
         withholding.summarize();
-        leftOver = null;
+        wanted.forgetLeftOver();
     }
 
     /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
     long backlog() {
-        if (isReportedBeforeLoad()) {
+        if (hasOnlyCaps()) {
             return changed ? 1 : 0;
         }
-        return leftOver == null ? Math.max(cellsWith(0), openingCells()) : cellsWith(leftOver.size());
+        return Math.max(Math.max(wanted.cells(), changed ? 1 : 0), isPressed() ? 0 : openingCells());
     }
 
     /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
@@ -201,16 +194,16 @@ final class WindowOutbox {
         return awaitsFirstReport()
                         && !isReportedBeforeLoad()
                         && thresholds.inForce().contains(SendThreshold.OPEN)
-                ? cellsWith(withholding.groups())
+                ? Math.max(1, wanted.cellsWith(withholding.groups()))
                 : 0;
     }
 
     /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
     long urgentBacklog() {
-        if (isReportedBeforeLoad()) {
+        if (hasOnlyCaps()) {
             return backlog();
         }
-        return cellsWith(leftOver == null || !askedGroups.isEmpty() ? 0 : leftOver.heavierThan(HEAVY_SHARE));
+        return Math.max(wanted.urgentCells(), changed ? 1 : 0);
     }
 
     FloodDetector flood() {
@@ -218,22 +211,34 @@ final class WindowOutbox {
     }
 
     /** Call it for all increments of a refresh, before any is added or passed on. */
-    void watchForFlood(PartialTotals increment) {
-        flood().add(increment.groups());
+    void watchForFlood(SharedTotalsDelta increment) {
+        flood().add(increment::floodSample);
     }
 
     /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
     boolean passesOn(int groups) {
-        return withholding.groups() == 0
-                && !isSummarized()
-                && !isReportedBeforeLoad()
-                && (thresholds.areFew(groups) || thresholds.inForce().contains(SendThreshold.OPEN));
+        return withholding.groups() == 0 && !isSummarized() && !isReportedBeforeLoad() && wantsAllOf(groups);
+    }
+
+    boolean wantsAllOf(int groups) {
+        return thresholds.areFew(groups) || thresholds.inForce().contains(SendThreshold.OPEN);
+    }
+
+    /** Whether a new chain should be able to do without a load. Where every group crosses, that would take too much memory. */
+    boolean keepsWhatItPassesOn() {
+        return !policy.sieves(false).contains(SendThreshold.OPEN);
+    }
+
+    /** Notes an increment that goes into its slides, or in part out in a shared block. */
+    void countInSlides(SharedTotalsDelta increment) {
+        count(increment.totals());
+        changed = true;
     }
 
     /** Notes an increment that goes out in a block shared with other windows. */
     void passOn(SharedTotalsDelta increment) {
         count(increment.totals());
-        if (!policy.sieves(false).contains(SendThreshold.OPEN)) {
+        if (slides().isEmpty() && keepsWhatItPassesOn()) {
             withholding.noteSent(increment.table().partial());
         }
     }
@@ -261,13 +266,22 @@ final class WindowOutbox {
 
     /** @param isOwned whether it may write to them */
     void addLoaded(PartialTotals loaded, boolean isOwned) {
-        watchForFlood(loaded);
         var increment = new SharedTotalsDelta(loaded, shape);
+        watchForFlood(increment);
         if (isOwned && totals[0] == 0 && !thresholds.isLimited()) {
             count(increment.totals());
             withholding.beginWith(increment.table());
         } else {
             add(increment);
+        }
+    }
+
+    /** Takes all of a slide that has loaded except its groups, of which a summary keeps the bounds. */
+    void countLoadedSlide(WindowOutbox slide) {
+        count(slide.totals);
+        flood().add(slide.flood());
+        if (isSummarized()) {
+            withholding.addAll(slide.withholding, () -> true);
         }
     }
 
@@ -280,20 +294,22 @@ final class WindowOutbox {
         blank.count(totals);
         withholding = none;
         System.arraycopy(shape.identities(), 0, totals, 0, totals.length);
-        leftOver = null;
-        asked = true;
+        wanted.forgetLeftOver();
+        wanted.requirePassIf(true);
     }
 
-    /** Takes over the groups that another outbox has loaded or borrowed, without copying what may be millions. It has sent none of its present ones. */
+    /** Takes over the groups that another outbox has loaded or borrowed, without copying what may be millions. It has sent none of its present ones. A sliding window gets them through its slides. */
     void adopt(WindowOutbox loaded) {
         // The increments of a long load would hold up all reports for seconds.
         boolean mergesAtOnce = !isReportedBeforeLoad() || memoryBytes() < LEAST_DEFERRING_BYTES;
-        loaded.withholding.addAll(withholding, () -> mergesAtOnce);
-        withholding = loaded.withholding;
+        if (slides().isEmpty()) {
+            loaded.withholding.addAll(withholding, () -> mergesAtOnce);
+            withholding = loaded.withholding;
+        }
         thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);
         changed |= !isSealed();
-        asked = true;
+        wanted.requirePassIf(true);
         unloaded = null;
     }
 
@@ -313,12 +329,8 @@ final class WindowOutbox {
     boolean startOver() {
         firstFrame = -1;
         changed |= !isSealed();
-        asked = false;
-        leftOver = null;
         thresholds.forgetAsks();
-        askedGroups.clear();
-        splits.clear();
-        filters = new BloomFilterAskHandler();
+        wanted = new WantedGroups(policy, thresholds, this::selector);
         histograms = new BandedHistograms(shape, policy);
         return !(isSealed() && withholding.hasSummedCaps()) && withholding.takeBackSent(totals[0]);
     }
@@ -340,25 +352,25 @@ final class WindowOutbox {
 
     void onAsk(Ask ask, Now now) {
         boolean hasNews = thresholds.onAsk(ask.sieves());
-        askedGroups.addAll(ask.groups());
-        filters.add(isSealed() ? ask.filters() : List.of());
+        wanted.addNames(ask.groups());
+        wanted.addFilters(isSealed() ? ask.filters() : List.of());
         List<GroupKey> inDetail = ask.ranges().stream()
                 .filter(DistributionValueRange::isAll)
                 .map(DistributionValueRange::group)
                 .toList();
         histograms.onAsked(inDetail);
-        askedGroups.addAll(inDetail);
+        wanted.addNames(inDetail);
         changed |= firstFrame < 0;
         // A send threshold that is no news may still have rows to pass: the last few count as wanted, but wait to be
         // asked for.
         boolean isForSplits = !ask.ranges().isEmpty() && ask.sieves().isEmpty();
-        asked |= hasNews || (leftOver == null && !isForSplits);
+        wanted.requirePassIf(hasNews || (!isPressed() && !isForSplits));
         usedAt = now.elapsed();
     }
 
     /** The bands have changed. */
     void sendLackingDetail() {
-        askedGroups.addAll(histograms.lackingDetail());
+        wanted.addNames(histograms.lackingDetail());
     }
 
     /** Returns what crosses in place of the histograms of a block that is leaving, unless they cross as they are. */
@@ -366,21 +378,11 @@ final class WindowOutbox {
         return histograms.admits(block) ? Optional.of(histograms.cellsOf(block)) : Optional.empty();
     }
 
-    /** Returns the groups of its table that have one of those tags, but not many more than there are tags. */
-    List<GroupKey> groupsWith(IntSet tags) {
-        NumberedKeySet keys = withholding.cells().keys();
-        return IntStream.range(0, Math.min(keys.size(), MANY_GROUPS))
-                .mapToObj(row -> new GroupKey(keys.get(row)))
-                .filter(group -> tags.contains(Steer.tagOf(group)))
-                .limit(2L * tags.size())
-                .toList();
-    }
-
     /** The {@link SendPolicy} has changed, and now watches these groups too. */
     void onSteer(List<GroupKey> watch, boolean finer) {
         if (withholding.groups() > 0 && !isSealed()) {
-            askedGroups.addAll(watch);
-            asked |= finer;
+            wanted.addNames(watch);
+            wanted.requirePassIf(finer);
         }
         if (!isSealed()) {
             sendLackingDetail();
@@ -389,7 +391,7 @@ final class WindowOutbox {
 
     /** A hub has no room for small groups, even if a query wants them. It will fetch the tail once the window is sealed. */
     void onFull() {
-        asked |= thresholds.markFull() && isPressed();
+        wanted.requirePassIf(thresholds.markFull() && isPressed());
     }
 
     /** See {@link WindowThresholds#declineLongAsks}. */
@@ -397,50 +399,28 @@ final class WindowOutbox {
         return thresholds.declineLongAsks();
     }
 
-    void onSplits(List<RangeSplit> more) {
-        splits.addAll(more);
-    }
-
-    /**
-     * Takes what is wanted, the largest groups first, up to about that many cells. If there is no time for a pass over a
-     * large table, the report is <em>brief</em>: it looks only at the groups that have grown, and a top-up follows.
-     */
+    /** Takes what is wanted, as {@link WantedGroups#take} does. */
     Status drain(int maxCells, boolean hasTime, long frame, List<Block> blocks, Now now) {
-        if (unloaded != null) {
-            return takeStatus(boundsWith(unloaded), List.of(), frame, now);
+        if (isSealed()
+                && withholding.slides().filter(WindowSlides::hasRefusedReleases).isPresent()) {
+            summarize(); // A hub's next ask then has it loaded whole, and is declined if it passes too many groups.
+        }
+        if (hasOnlyCaps()) {
+            wanted.onCapsReported();
+            return takeStatus(boundsWith(requireNonNullElse(unloaded, List.of())), List.of(), frame, now);
         }
         if (flood().isFlooded() && policy.listsAll()) {
             withholding.nameVictims();
         }
-        boolean isBrief = !hasTime && hasLargeTable();
-        boolean isLongBacklog = !changed && !asked && leftOver != null && leftOver.heavierThan(HEAVY_SHARE) == 0;
-        boolean isFewOfMany = !changed && !asked && leftOver == null && hasLargeTable();
-        List<SendThreshold> inForce = thresholds.inForce();
-        filters.read(withholding, askedGroups::add);
-        List<GroupKey> names = takeNames(maxCells);
-        double cellsLeft =
-                maxCells - names.stream().mapToDouble(withholding::cellsOf).sum() / 2;
-        PartialTotals taken = withholding.take(isBrief ? takeGrownRows(cellsLeft) : takeRows(cellsLeft), names);
+        WantedGroups.Taken taken = wanted.take(maxCells, changed, hasTime);
+        PartialTotals block = taken.totals();
         if (withholding.groups() == 0 && !isSummarized()) {
-            histograms.lackingDetail().forEach(name -> taken.groups().row(name.bytes(), 0, name.bytes().length));
+            histograms.lackingDetail().forEach(name -> block.groups().row(name.bytes(), 0, name.bytes().length));
         }
-        if (taken.size() > 0) {
-            blocks.add(new Block(List.of(window), BandedHistograms.replace(taken, inBands(taken), shape)));
+        if (block.size() > 0) {
+            blocks.add(new Block(List.of(window), BandedHistograms.replace(block, inBands(block), shape)));
         }
-        if (withholding.groups() == 0) {
-            askedGroups.clear();
-            leftOver = null;
-        }
-        Withheld withheld = withholding.withRelativeCaps(
-                isBrief
-                        ? withholding.quickBounds()
-                        : withholding.bounds(isPressed(), isFewOfMany || (isLongBacklog && isPressed())),
-                inForce);
-        if (withheld != null && askedGroups.isEmpty() && !isSummarized()) {
-            withheld = withheld.within(filters.takeReply());
-        }
-        asked = isBrief;
-        return takeStatus(withheld, takeSplits(1 + maxCells / RangeSplit.WAYS), frame, now);
+        return takeStatus(taken.withheld(), taken.splits(), frame, now);
     }
 
     private @Nullable Withheld boundsWith(List<EncodedTotals.Bounds> more) {
@@ -460,82 +440,7 @@ final class WindowOutbox {
         return status;
     }
 
-    private long cellsWith(int rows) {
-        long cells = splits.size() + filters.backlog();
-        if (rows > 0 || !askedGroups.isEmpty()) {
-            cells += (long)
-                    (askedGroups.stream().mapToDouble(withholding::cellsOf).sum() + rows * withholding.cellsPerGroup());
-        }
-        return Math.max(cells, changed || asked ? 1 : 0);
-    }
-
-    private boolean hasLargeTable() {
-        return withholding.mergedGroups() > MANY_GROUPS;
-    }
-
-    private int groupsWithin(double cells) {
-        return (int) Math.max(policy.isShortListing() ? Bundle.MAX_CONSTANTS : 1, cells / withholding.cellsPerGroup());
-    }
-
-    private int[] takeGrownRows(double cells) {
-        leftOver = null;
-        return RowsByWeight.largest(
-                thresholds.wantedOf(withholding::grownRows, changed),
-                Math.min(groupsWithin(cells), BRIEF_GROUPS),
-                this::weight);
-    }
-
-    private int[] takeRows(double cells) {
-        if (changed || asked) {
-            BitSet wanted = thresholds.wantedOf(() -> withholding.cells().allRows(), changed || isPressed());
-            leftOver = wanted.cardinality() > groupsWithin(cells) ? new RowsByWeight(wanted, this::weight) : null;
-            if (leftOver == null) {
-                return wanted.stream().toArray();
-            }
-        }
-        int[] rows = leftOver == null ? new int[0] : leftOver.take(groupsWithin(cells));
-        leftOver = leftOver == null || leftOver.size() == 0 ? null : leftOver;
-        return rows;
-    }
-
-    /**
-     * Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch.
-     */
-    private List<GroupKey> takeNames(int maxCells) {
-        if (changed) {
-            askedGroups.addAll(policy.watched());
-        }
-        var names = new ArrayList<GroupKey>();
-        double cells = 0;
-        for (var queue = askedGroups.iterator(); queue.hasNext() && cells < maxCells; queue.remove()) {
-            names.add(queue.next());
-            cells += withholding.cellsOf(names.getLast());
-        }
-        return names;
-    }
-
-    private List<RangeSplit> takeSplits(int most) {
-        var taken = new ArrayList<RangeSplit>();
-        for (long bytes = 0; !splits.isEmpty() && taken.size() < most && bytes < Status.MAX_DETAIL_BYTES / 2; ) {
-            taken.add(splits.remove());
-            bytes += taken.getLast().bytes();
-        }
-        return taken;
-    }
-
     private GroupSelector selector() {
         return new GroupSelector(withholding, totals, isSealed());
-    }
-
-    /** How much sending a group would tighten the answer: its greatest share of the window's records or of any sum. */
-    private double weight(int row) {
-        double weight = 0;
-        for (int measure = 0; measure < totals.length; measure++) {
-            if (measure == 0 || shape.folds().get(measure) == Fold.SUM) {
-                double share = withholding.cells().get(row, measure) / (1.0 + totals[measure]);
-                weight = Math.max(weight, measure == 0 ? share : SUM_WEIGHT * share);
-            }
-        }
-        return weight;
     }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Now;
@@ -88,7 +88,7 @@ final class WindowSeriesTracker {
     private void dropUndemanded() {
         if (followed.removeIf(one -> demanded.stream()
                 .noneMatch(
-                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
+                        demand -> demand.windows().hasSameRhythm(one.series) && one.open.first() < demand.until()))) {
             forgetUnfollowed();
         }
     }
@@ -155,7 +155,7 @@ final class WindowSeriesTracker {
      */
     private WindowSeries nextPartOf(WindowSeries series, long until, long present) {
         WindowSeries recent = series.endingAfter(present);
-        boolean isRecentReady = followed.stream().anyMatch(one -> one.ready && hasSameRhythm(series, one.series));
+        boolean isRecentReady = followed.stream().anyMatch(one -> one.ready && series.hasSameRhythm(one.series));
         return isRecentReady || recent.first() > present || recent.first() >= until ? series : recent;
     }
 
@@ -196,7 +196,24 @@ final class WindowSeriesTracker {
                 .distinct()
                 .filter(window -> !isFollowed(window) && outboxes.find(window) == null)
                 .toList();
-        outboxes.loadOpen(lacking, arePanes);
+        if (series.overlaps()) {
+            outboxes.loadOpen(lacking, series, slidesOf(lacking, series.slide(), sealedBefore));
+        } else {
+            outboxes.loadOpen(lacking, arePanes);
+        }
+    }
+
+    /** The slides of those windows that may have records, the oldest first. */
+    private List<Span> slidesOf(List<Span> windows, long slide, long sealedBefore) {
+        long[] open = cube.openSlices();
+        return windows.stream()
+                .flatMapToLong(window -> LongStream.iterate(window.start(), at -> at < window.end(), at -> at + slide))
+                .sorted()
+                .distinct()
+                .filter(start -> start < sealedBefore
+                        || Arrays.stream(open).anyMatch(slice -> slice >= start && slice < start + slide))
+                .mapToObj(start -> new Span(start, start + slide))
+                .toList();
     }
 
     /**
@@ -244,14 +261,14 @@ final class WindowSeriesTracker {
 
     /** The outboxes that an increment of that slice belongs in. */
     List<WindowOutbox> containing(long slice) {
-        var windows = new TreeSet<Span>();
+        var windows = new TreeMap<Span, WindowSeries>();
         for (TrackedWindowSeries one : followed) {
             for (long start = one.open.endingAfter(slice).first(); start <= slice; start += one.open.slide()) {
-                windows.add(one.open.window(start));
+                windows.merge(one.open.window(start), one.open, (a, b) -> a.slide() <= b.slide() ? a : b);
             }
         }
         var found = new ArrayList<WindowOutbox>(windows.size());
-        windows.forEach(window -> found.add(outboxes.of(window)));
+        windows.forEach((window, series) -> found.add(outboxes.of(window, series)));
         return found;
     }
 
@@ -262,10 +279,10 @@ final class WindowSeriesTracker {
                 long late = cube.late(window);
                 int silent = cube.silence().markOf(window);
                 if (late > 0 || silent > 0 || window.end() <= sealedBefore) {
-                    outboxes.of(window).annotate(late, silent);
+                    outboxes.of(window, one.open).annotate(late, silent);
                 }
                 if (window.end() <= sealedBefore) {
-                    outboxes.of(window).seal(cube.sealPosition(window.end()));
+                    outboxes.of(window, one.open).seal(cube.sealPosition(window.end()));
                 }
             });
             one.open = one.open.endingAfter(sealedBefore);
@@ -305,10 +322,6 @@ final class WindowSeriesTracker {
 
     private boolean isNew(WindowSeries series) {
         return followed.stream()
-                .noneMatch(one -> hasSameRhythm(series, one.series) && one.demanded.first() <= series.first());
-    }
-
-    private static boolean hasSameRhythm(WindowSeries a, WindowSeries b) {
-        return a.length() == b.length() && a.slide() == b.slide() && (a.first() - b.first()) % a.slide() == 0;
+                .noneMatch(one -> series.hasSameRhythm(one.series) && one.demanded.first() <= series.first());
     }
 }

@@ -20,6 +20,7 @@ final class WindowThresholds {
     private final List<SendThreshold> asked = new ArrayList<>();
     private FloodDetector flood = new FloodDetector();
     private boolean full;
+    private boolean areTooLowForSlides;
 
     /** Whether the window has proved far cheaper in frames than as a tail, although it is full. */
     private boolean goesWholeInFrames;
@@ -105,6 +106,23 @@ final class WindowThresholds {
                     .forEach(one -> rows.or(selector.passing(one, among)));
         }
         return rows;
+    }
+
+    /** Tells the window's slides which groups to release. In a limited window they release a flood's worth at most. */
+    void passOnTo(WindowSlides slides, long[] totals) {
+        areTooLowForSlides |= slides.hasRefusedReleases();
+        List<SendThreshold> thresholds = inForce();
+        if (thresholds.isEmpty() && policy.listsAll()) {
+            thresholds = heavyOnly(List.of(SendThreshold.OPEN)).toList(); // A listing's guess is thousands of groups.
+        }
+        List<SendThreshold> bearable = thresholds.stream()
+                .flatMap(one -> areTooLowForSlides && !(isSealed() && asked.contains(one))
+                        ? heavyOnly(List.of(one))
+                        : Stream.of(one))
+                .toList();
+        slides.follow(
+                new SlideCaps.Wish(bearable, thresholds.isEmpty() ? policy.guess() : 0, totals, isSealed()),
+                isLimited() ? FloodDetector.FLOOD_GROUPS : Long.MAX_VALUE);
     }
 
     /** One group's histogram costs more than a cap, so even that is withheld if all that the hub wants is a cap on its high values. */

@@ -19,6 +19,7 @@ import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyedTotals;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
+import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;
@@ -26,7 +27,7 @@ import skycube.wire.SendThreshold;
 
 /**
  * The totals of one window that the hub has not been sent. Each group is either in its table or among its {@link ColdGroups}.
- * It may have further parts among the {@link DeferredGroups}. Taking a group out leaves it in the table, with no records.
+ * In a sliding window it is in its table or in its {@link WindowSlides}. It may have further parts among the {@link DeferredGroups}. Taking a group out leaves it in the table, with no records.
  */
 final class WithheldTotals {
 
@@ -45,6 +46,9 @@ final class WithheldTotals {
     private WithheldToSizeRatios sizes;
     private ColdGroups cold;
     private DeferredGroups deferred;
+    /** Null unless the window slides, and once it is summarized. */
+    private @Nullable WindowSlides slides;
+
     private boolean isSpillShort;
     private @Nullable WithheldBounds withheldBounds;
     /** The rows that have been added to since the last {@link #bounds}. */
@@ -70,6 +74,32 @@ final class WithheldTotals {
         return unsent.groups();
     }
 
+    /** It must have no groups yet, and then gets them only through those slides. */
+    void join(SharedSlides shared, Span window) {
+        slides = shared.join(window, this::merge);
+    }
+
+    Optional<WindowSlides> slides() {
+        return Optional.ofNullable(slides);
+    }
+
+    /** Drops the groups that it has in slides. */
+    void leaveSlides() {
+        slides().ifPresent(own -> own.slides().leave(own));
+        slides = null;
+    }
+
+    /** Removes the names of the groups that withhold something. It must have no cold, deferred or waiting groups. */
+    void removeWithheld(Collection<GroupKey> names) {
+        slides().ifPresent(own -> own.removeOwn(names)); // It comes first, since it may release some of them.
+        if (groups > 0) {
+            names.removeIf(name -> {
+                int row = cells().keys().find(name.bytes());
+                return row != NumberedKeySet.ABSENT && cells().get(row, 0) > 0;
+            });
+        }
+    }
+
     /** From now on its bounds have the largest coarse groups, even while the link has room. */
     void nameVictims() {
         namesVictims = true;
@@ -86,6 +116,11 @@ final class WithheldTotals {
     /** The lots of its cold and deferred groups, for reading. */
     Stream<ColdGroupRows> lots() {
         return Stream.concat(cold.lots(), deferred.lots());
+    }
+
+    /** Its table and its lots, for reading. */
+    Stream<ColdGroupRows> tables() {
+        return Stream.concat(Stream.of(new ColdGroupRows(shape, unsent, cells().allRows())), lots());
     }
 
     WithheldToSizeRatios sizes() {
@@ -119,6 +154,7 @@ final class WithheldTotals {
         lots().forEach(coldRows -> coldRows.rows().stream()
                 .forEach(row -> reader.accept(
                         key.clear().encoded(coldRows.table().groups().keys(), row))));
+        slides().ifPresent(own -> own.forEachKey(reader));
     }
 
     /** For reading. */
@@ -126,9 +162,9 @@ final class WithheldTotals {
         return grown;
     }
 
-    /** How many of the groups that it keeps withhold something. A deferred one may count several times. */
+    /** How many of the groups that it keeps withhold something. A deferred one may count several times, and those in slides are overestimated. */
     int groups() {
-        return groups + cold.size() + deferred.size();
+        return groups + cold.size() + deferred.size() + groupsInSlides();
     }
 
     /** How many of them are in its table. */
@@ -155,7 +191,8 @@ final class WithheldTotals {
                         + sent.memoryBytes()
                         + sizes.memoryBytes()
                         + cold.memoryBytes()
-                        + deferred.memoryBytes();
+                        + deferred.memoryBytes()
+                        + (slides == null ? 0 : slides.memoryBytes());
     }
 
     boolean isSummarized() {
@@ -164,7 +201,7 @@ final class WithheldTotals {
 
     /** Whether its caps are sums over several tables, which sending the largest groups cannot bring down to a threshold. */
     boolean hasSummedCaps() {
-        return isSummarized() || deferred.size() > 0;
+        return isSummarized() || deferred.size() > 0 || (slides != null && slides.isBehind());
     }
 
     /** It must be summarized. */
@@ -179,6 +216,7 @@ final class WithheldTotals {
             addToSummary(tightBounds());
             summary.noteSent(sent.groups());
             sent = PartialTotals.empty(shape);
+            leaveSlides();
             clear();
         }
     }
@@ -212,11 +250,12 @@ final class WithheldTotals {
         }
     }
 
-    /** Moves all cold and deferred groups into the table. */
+    /** Moves all cold and deferred groups into the table, and those in slides unless some wait. */
     void releaseAll() {
         cold.releaseAbove(0, 0, coldRows -> coldRows.rows().stream());
         cold = new ColdGroups(shape, coarsener, this::merge);
         mergeDeferred(false, () -> true);
+        slides().filter(own -> !own.hasWaitingLots()).ifPresent(WindowSlides::releaseAll);
         withheldBounds = null;
     }
 
@@ -244,6 +283,7 @@ final class WithheldTotals {
 
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */
     PartialTotals take(int[] rows, Collection<GroupKey> named) {
+        slides().ifPresent(own -> own.release(named));
         if (cold.size() > 0) {
             cold.release(named);
         }
@@ -293,8 +333,8 @@ final class WithheldTotals {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
-        boolean withCoarse = (pressed || namesVictims) && deferred.size() == 0;
-        return groups() == 0 ? quickBounds() : deferred.addTo(survey(mayBeLoose).bounds(pressed, withCoarse));
+        boolean withCoarse = (pressed || namesVictims) && deferred.size() + groupsInSlides() == 0;
+        return groups() == 0 ? quickBounds() : widen(survey(mayBeLoose).bounds(pressed, withCoarse));
     }
 
     /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
@@ -303,7 +343,7 @@ final class WithheldTotals {
         if (groups() == 0) {
             return summary == null ? null : summary.bounds();
         }
-        return deferred.addTo(survey(true).bounds(true, false));
+        return widen(survey(true).bounds(true, false));
     }
 
     /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
@@ -318,7 +358,17 @@ final class WithheldTotals {
     }
 
     private Withheld tightBounds() {
-        return deferred.addTo(survey(false).bounds(false, false));
+        return widen(survey(false).bounds(false, false));
+    }
+
+    /** Makes the bounds of the table and the cold groups hold for all groups. It may change their arrays. */
+    private Withheld widen(Withheld bounds) {
+        slides().ifPresent(own -> own.addBoundsTo(bounds.caps(), bounds.totals()));
+        return deferred.addTo(bounds);
+    }
+
+    private int groupsInSlides() {
+        return slides == null ? 0 : slides.groups();
     }
 
     /** Puts each of those rows into the table, among the cold groups, or among the deferred ones. It keeps the set. */
@@ -387,11 +437,13 @@ final class WithheldTotals {
         }
     }
 
-    /** The widest of the caps of the table and of each lot, if they all have one. */
+    /** The widest of the caps of the table, the slides and each lot, if they all have one. */
     private Optional<RelativeCap> capLike(SendThreshold threshold) {
-        List<Optional<RelativeCap>> caps = Stream.concat(
+        List<Optional<RelativeCap>> caps = Stream.of(
                         Stream.of(sizes.capLike(threshold, cells().allRows())),
+                        slides().filter(own -> own.groups() > 0).map(own -> own.capLike(threshold)).stream(),
                         cold.lotsAbove(0, 0).map(coldRows -> coldRows.sizes().capLike(threshold, coldRows.rows())))
+                .flatMap(some -> some)
                 .toList();
         return caps.contains(Optional.empty())
                 ? Optional.empty()

@@ -1,5 +1,6 @@
 package skycube.site.uplink;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import skycube.wire.FreshnessBudget;
 
@@ -105,6 +106,12 @@ final class WorkTimer {
 
     boolean hasMergeTime() {
         return roundMillis + frameMillis() < MERGE_MILLIS;
+    }
+
+    /** Begins one view's turn at work that can be taken up again, and tells whether there is time left for it. */
+    BooleanSupplier beginTurnOfView() {
+        long end = clock.getAsLong() + FRAME_MILLIS;
+        return () -> clock.getAsLong() < end;
     }
 
     /** New names take several times as long as known ones, so a slow report is believed at once, and forgotten slowly. */

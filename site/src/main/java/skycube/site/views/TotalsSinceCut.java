@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.PartialTotals;
+import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator.Tallies;
 import skycube.cube.aggregate.SliceAccumulator;
 
@@ -28,6 +29,9 @@ final class TotalsSinceCut {
 
     /** Each increment takes a file of its own. Small ones stay on the heap, so that one share makes no more files than this. */
     private static final int MOST_FILES = 256;
+
+    /** The uplink would wait too long for parts with so many cells to be merged, whichever view it wanted to report. */
+    private static final int LARGE_CELLS = 20_000;
 
     private final long maxBytes;
 
@@ -157,10 +161,29 @@ final class TotalsSinceCut {
         generations.forEach((id, generation) -> byView.put(id, byFeed.computeIfAbsent(generation.serial(), serial -> {
             var bySlice = new TreeMap<Long, PartialTotals>();
             parts.getOrDefault(serial, Collections.emptySortedMap())
-                    .forEach((slice, partials) -> bySlice.put(slice, merge(generation, partials)));
+                    .forEach((slice, partials) -> putParts(slice, partials, generation, bySlice));
             return bySlice;
         })));
         return byView;
+    }
+
+    private static void putParts(
+            long slice,
+            List<PartialTotals> partials,
+            LiveViewGeneration generation,
+            SortedMap<Long, PartialTotals> byTime) {
+        var small = new ArrayList<PartialTotals>();
+        long time = slice;
+        for (PartialTotals part : partials) {
+            if (part.size() >= LARGE_CELLS && time < slice + Span.SLICE_MILLIS - 1) {
+                byTime.put(time++, part);
+            } else {
+                small.add(part);
+            }
+        }
+        if (!small.isEmpty()) {
+            byTime.put(time, merge(generation, small));
+        }
     }
 
     private static PartialTotals merge(LiveViewGeneration generation, List<PartialTotals> partials) {

@@ -49,8 +49,7 @@ final class SlowLoadTest {
 
     @BeforeEach
     void follow() {
-        var demand = new ViewDemand(VIEW, new WindowSeries(5 * MINUTE, MINUTE, 0), 5_000, true, 0, true);
-        scheduler.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), now());
+        demand(new WindowSeries(5 * MINUTE, MINUTE, 0));
         runUntil(2_000);
     }
 
@@ -74,6 +73,9 @@ final class SlowLoadTest {
 
     @Test
     void aFloodThatCameDuringTheLoadIsMergedOnlyWhenThereIsNothingToSend() {
+        scheduler.demand(new TreeMap<>(), now());
+        demand(WindowSeries.once(OPEN)); // Sliding windows merge it during the load.
+        runUntil(2_100);
         floodGroups = 250_000;
         runUntil(6_000);
 
@@ -118,6 +120,11 @@ final class SlowLoadTest {
 
         assertThat(withheldRecords(OPEN)).isGreaterThanOrEqualTo(LOADED_RECORDS);
         assertThat(reports).allMatch(one -> one.blocks().isEmpty());
+    }
+
+    private void demand(WindowSeries series) {
+        var demand = new ViewDemand(VIEW, series, 5_000, true, 0, true);
+        scheduler.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), now());
     }
 
     private void runUntil(long end) {
@@ -177,10 +184,15 @@ final class SlowLoadTest {
 
         @Override
         public CompletableFuture<PartialTotals> load(View view, Span span, Overflow overflow) {
+            // The open window has all its records in its first slide.
+            boolean isSlide = span.length() == MINUTE;
+            if (isSlide && span.start() != OPEN.start()) {
+                return CompletableFuture.completedFuture(PartialTotals.empty(VIEW.shape()));
+            }
             var bounds = new EncodedTotals.Bounds(new long[] {LOADED_RECORDS}, new long[] {LOADED_RECORDS});
             overflow.onLarge(() -> CompletableFuture.completedFuture(List.of(bounds)));
             var load = new CompletableFuture<PartialTotals>();
-            var _ = loads.put(span, load);
+            var _ = loads.put(isSlide ? OPEN : span, load);
             return load;
         }
     }

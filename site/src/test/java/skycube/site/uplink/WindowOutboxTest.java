@@ -50,7 +50,7 @@ final class WindowOutboxTest {
     @Test
     void splitsOfLongNamesGoInSeveralStatusesThatAHubTakes() {
         var split = new RangeSplit(new DistributionValueRange(0, new GroupKey(new byte[16_000]), 0, 0), List.of());
-        outbox.onSplits(Collections.nCopies(600, split));
+        outbox.wanted().addSplits(Collections.nCopies(600, split));
 
         int sent = 0;
         while (outbox.backlog() > 0) {
@@ -83,7 +83,7 @@ final class WindowOutboxTest {
         }
 
         long ownBytes = windows.getFirst().memoryBytes() - floodBytes;
-        assertThat(WindowOutbox.memoryBytesOf(windows)).isEqualTo(floodBytes + 4 * ownBytes);
+        assertThat(OutboxBudget.memoryBytesOf(windows)).isEqualTo(floodBytes + 4 * ownBytes);
     }
 
     private static WindowOutbox newOutbox() {
