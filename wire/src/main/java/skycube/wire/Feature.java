@@ -18,6 +18,9 @@ public enum Feature {
     /** A hub tells the time to a site whose clocks may be wrong, by {@link VoteRequest.TellTime}. */
     FLEET_TIME(10),
 
+    /** A frame may code the small counts of its large tables in a stream of their own, which a hub decodes faster. */
+    SYMBOL_STREAMS(10),
+
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */
     STORED_PARKED_RANGES(10),
 

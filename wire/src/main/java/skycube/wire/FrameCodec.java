@@ -15,6 +15,9 @@ public interface FrameCodec {
     Decoder decoder();
 
     interface Encoder {
+        /** Lets the frames that begin from now on use {@link Feature#SYMBOL_STREAMS}. Call it between frames. */
+        default void allowSymbolStreams() {}
+
         /** Appends a report to the frame in the making, and returns about how many bytes it took. */
         int add(Report report);
 

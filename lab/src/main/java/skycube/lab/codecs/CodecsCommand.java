@@ -29,7 +29,23 @@ public final class CodecsCommand implements Subcommand, Callable<Integer> {
     private static final List<Map.Entry<String, FrameCodec>> CODECS = List.of(
             Map.entry("plain", new StatelessFrameCodec()),
             Map.entry("columns", new ColumnCodec()),
-            Map.entry("learning", new LearningCodec()));
+            Map.entry("learning", new LearningCodec()),
+            Map.entry("streams", new WithSymbolStreams(new LearningCodec())));
+
+    /** The codec as a fleet uses it that has confirmed its format. */
+    private record WithSymbolStreams(FrameCodec codec) implements FrameCodec {
+        @Override
+        public Encoder encoder() {
+            Encoder encoder = codec.encoder();
+            encoder.allowSymbolStreams();
+            return encoder;
+        }
+
+        @Override
+        public Decoder decoder() {
+            return codec.decoder();
+        }
+    }
 
     @Option(names = "--minutes", description = "How much traffic to code, at least 2.")
     private int minutes = 4;

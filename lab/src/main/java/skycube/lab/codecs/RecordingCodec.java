@@ -32,6 +32,11 @@ public record RecordingCodec(FrameCodec codec, Path file) implements FrameCodec 
         Encoder plain = new StatelessFrameCodec().encoder();
         return new Encoder() {
             @Override
+            public void allowSymbolStreams() {
+                real.allowSymbolStreams();
+            }
+
+            @Override
             public int add(Report report) {
                 plain.add(report);
                 return real.add(report);

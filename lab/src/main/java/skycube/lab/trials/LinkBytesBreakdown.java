@@ -138,6 +138,11 @@ final class LinkBytesBreakdown implements Network.Tap {
         }
 
         @Override
+        public void allowSymbolStreams() {
+            whole.allowSymbolStreams();
+        }
+
+        @Override
         public int add(Report report) {
             NumberedKeySet keys = costOf(report.view()).keys;
             ViewCost cost = span.contains(clockMillis.getAsLong()) ? costOf(report.view()) : new ViewCost();

@@ -17,6 +17,7 @@ import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.site.Cube;
+import skycube.wire.Feature;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.Progress;
@@ -287,6 +288,13 @@ final class FrameScheduler implements FrameSource {
             beginRound(bytesPerSecond, now);
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
+        if (parts.catalog()
+                .catalog()
+                .fleet()
+                .filter(Feature.SYMBOL_STREAMS::isOnIn)
+                .isPresent()) {
+            encoder.allowSymbolStreams();
+        }
         var draft = new FrameDraft(encoder, timer, number, maxBytes, bytesPerSecond);
         List<FirstReport> owed = firstReportsOf(channels.active().stream());
         sendCheap(owed, draft, maxBytes, now);

@@ -18,6 +18,9 @@ final class CountModel {
 
     private static final float LONGEST_MEMORY_TABLES = 300;
 
+    /** Of so many keys in a run, one teaches the lane its drift and its spread. */
+    private static final int TEACHING_STRIDE = 16;
+
     private final KnownKeys roster;
     private final ValueBatch batch;
     private final TrafficVolume exposure;
@@ -75,7 +78,13 @@ final class CountModel {
             for (; cell < listing.size && listing.slots[cell] < first + size; cell++) {
                 batch.values[listing.slots[cell] - first] = listing.columns[0][cell];
             }
-            codeBatch(coder, ofAll, size, 0);
+            if (roster.isLarge() && coder.hasSymbolStream()) {
+                expectRun(first, size);
+                ofAll.code(coder, size, null, 0);
+                learnRun(first, size);
+            } else {
+                codeBatch(coder, ofAll, size, 0);
+            }
             listing.reserve(coder, cell + size);
             cell = coder instanceof RangeDecoder ? list(size, listing, cell) : cell;
         }
@@ -168,15 +177,13 @@ final class CountModel {
             float mean = roster.get(at + RATE) * owed;
             float doubt = roster.get(at + DOUBT) * wear + wander * roster.get(at + RATE);
             roster.set(at + DOUBT, doubt);
-            float factor = spread.factor(mean);
-            int sureness = Math.max(0, Math.min(3, (ForecastCoder.grade(owed * doubt) + 14) >> 2));
             // A rate that is itself an estimate adds to the variance of a Poisson count.
             batch.expect(
                     index,
                     slot,
                     mean,
-                    mean * (1 + owed * doubt) * factor * factor,
-                    sureness << 1 | (roster.history(slot) & 1));
+                    corrected(mean, mean * (1 + owed * doubt)),
+                    sureness(owed * doubt) << 1 | (roster.history(slot) & 1));
         }
     }
 
@@ -196,6 +203,72 @@ final class CountModel {
             roster.set(at + SETTLED, exposure.ofWindow());
             roster.attend(slot, areListed | oneUnlessZero(batch.values[index]));
         }
+    }
+
+    /**
+     * As {@link #expect}, for a run of slots in a complete table. Its loops are plain enough for vector instructions. A {@link
+     * SmallCountCoder} learns by itself how far its counts spread, so only the other variances are corrected.
+     */
+    private void expectRun(int first, int size) {
+        float wear = 1 + exposure.elapsed() / LONGEST_MEMORY_TABLES;
+        float wander = drift * exposure.elapsed();
+        float owed = exposure.ofTable();
+        float[] rates = batch.rates;
+        float[] doubts = batch.doubts;
+        float[] means = batch.means;
+        float[] variances = batch.variances;
+        int[] hints = batch.hints;
+        roster.getPairs(first, RATE, rates, doubts, size);
+        for (int index = 0; index < size; index++) {
+            float doubt = doubts[index] * wear + wander * rates[index];
+            float mean = rates[index] * owed;
+            doubts[index] = doubt;
+            means[index] = mean;
+            variances[index] = mean * (1 + owed * doubt);
+            hints[index] = sureness(owed * doubt) << 1;
+        }
+        for (int index = 0; index < size; index++) {
+            if (means[index] >= SmallCountCoder.MEAN_LIMIT) {
+                variances[index] = corrected(means[index], variances[index]);
+            }
+        }
+    }
+
+    /** As {@link #learn}, after {@link #expectRun}. */
+    private void learnRun(int first, int size) {
+        float owed = exposure.ofTable();
+        float[] rates = batch.rates;
+        float[] doubts = batch.doubts;
+        float[] found = batch.found;
+        for (int index = 0; index < size; index++) {
+            found[index] = Math.abs((float) batch.values[index]) + ForecastCoder.NEXT_TO_NOTHING;
+        }
+        for (int index = 0; index < size; index += TEACHING_STRIDE) {
+            learnFromMissInRun(first, index);
+        }
+        for (int index = 0; index < size; index++) {
+            float narrowing = 1 / (1 + owed * doubts[index]);
+            rates[index] = (rates[index] + found[index] * doubts[index]) * narrowing;
+            doubts[index] *= narrowing;
+        }
+        roster.setPairs(first, RATE, rates, doubts, batch.contexts, size);
+        roster.attendAll(first, found, size);
+    }
+
+    private void learnFromMissInRun(int first, int index) {
+        float mean = batch.means[index];
+        float variance =
+                mean < SmallCountCoder.MEAN_LIMIT ? corrected(mean, batch.variances[index]) : batch.variances[index];
+        learnFromMiss(first + index, mean, variance, batch.found[index]);
+    }
+
+    private float corrected(float mean, float variance) {
+        float factor = spread.factor(mean);
+        return variance * factor * factor;
+    }
+
+    private static int sureness(float relativeDoubt) {
+        return Math.max(0, Math.min(3, (ForecastCoder.grade(relativeDoubt) + 14) >> 2));
     }
 
     private void learnFromMiss(int slot, float mean, float variance, float found) {

@@ -32,8 +32,10 @@ final class ForecastCoder {
         return (float) Math.sqrt(value);
     }
 
+    /** Codes that part of the batch's {@link ValueBatch#rest}. */
     void code(RangeCoder coder, ValueBatch batch, int from, int to) {
-        for (int at = from; at < to; at++) {
+        for (int place = from; place < to; place++) {
+            int at = batch.rest[place];
             batch.values[at] = code(coder, batch.means[at], batch.variances[at], batch.hints[at], batch.values[at]);
         }
     }

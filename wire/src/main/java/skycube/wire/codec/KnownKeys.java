@@ -104,11 +104,34 @@ final class KnownKeys {
         return Float.intBitsToFloat((floats[at] << DROPPED_BITS) + LEAST_FLOAT);
     }
 
+    /** Gets two neighbouring floats of each key in a run of slots. */
+    void getPairs(int firstSlot, int offset, float[] firsts, float[] seconds, int count) {
+        for (int index = 0, at = firstSlot * floatsPerKey + offset; index < count; index++, at += floatsPerKey) {
+            firsts[index] = get(at);
+            seconds[index] = get(at + 1);
+        }
+    }
+
+    /** The reverse of {@link #getPairs}. It rounds in a loop of its own, which can use vector instructions. */
+    void setPairs(int firstSlot, int offset, float[] firsts, float[] seconds, int[] scratch, int count) {
+        for (int index = 0; index < count; index++) {
+            scratch[index] = shortened(firsts[index]) << Character.SIZE | shortened(seconds[index]);
+        }
+        for (int index = 0, at = firstSlot * floatsPerKey + offset; index < count; index++, at += floatsPerKey) {
+            floats[at] = (char) (scratch[index] >>> Character.SIZE);
+            floats[at + 1] = (char) scratch[index];
+        }
+    }
+
     /** Keeps the nearest value from 2^-22 to 2^42. The sign is dropped, since machines differ in that of a NaN. */
     void set(int at, float value) {
+        floats[at] = (char) shortened(value);
+    }
+
+    private static int shortened(float value) {
         int rounded = ((Float.floatToRawIntBits(value) & Integer.MAX_VALUE) - LEAST_FLOAT + (1 << (DROPPED_BITS - 1)))
                 >> DROPPED_BITS;
-        floats[at] = (char) Math.max(1, Math.min(Character.MAX_VALUE, rounded));
+        return Math.max(1, Math.min(Character.MAX_VALUE, rounded));
     }
 
     /** Whether the float has never been set. It is then next to zero. */
@@ -151,6 +174,13 @@ final class KnownKeys {
         int listings = Math.min(MAX_LISTINGS, listings(slot) + listed);
         attendance[slot] =
                 (attendance[slot] & MISS_BITS) | idle << 16 | listings << 8 | (history(slot) << 1 & 0xff) | listed;
+    }
+
+    /** The same for a run of slots, of which those were listed that had a record or more. */
+    void attendAll(int firstSlot, float[] records, int count) {
+        for (int index = 0; index < count; index++) {
+            attend(firstSlot + index, (Float.floatToRawIntBits(0.5f) - Float.floatToRawIntBits(records[index])) >>> 31);
+        }
     }
 
     /** How likely the key is to come again. One that came once is worth little, so a flood pushes out only itself. */

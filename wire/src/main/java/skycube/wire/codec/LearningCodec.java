@@ -13,8 +13,9 @@ import skycube.wire.Report;
  * Codes each cell against what both ends have learned to expect of it, and each name once. A frame is
  *
  * <pre>
- * n bytes  the length of the raw bits, those bits, the range-coded reports, ending in a digest of their values, then any zeros that pay for its work
- * 4 bytes  CRC-32C, high byte first, of the previous frame's CRC followed by those n bytes
+ * n bytes  if it has a {@link SymbolStreamDecoder symbol stream}, the length of that and the stream; then
+ *          the length of the raw bits, those bits, the range-coded reports, ending in a digest of their values, then any zeros that pay for its work
+ * 4 bytes  CRC-32C, high byte first, of the previous frame's CRC followed by those n bytes; with a stream, xor {@link #STREAM_MARK}
  * </pre>
  *
  * Before the first frame stands {@link #MAGIC}, which holds the version. So damage, a frame out of turn and another
@@ -26,6 +27,9 @@ public final class LearningCodec implements FrameCodec {
 
     /** "SKY" and the version, which must change with anything that the models do. */
     private static final int MAGIC = 0x534b5905;
+
+    /** It changes the checksum of a frame that has a symbol stream, so a decoder that knows none refuses the frame. */
+    private static final int STREAM_MARK = 0x53594d31;
 
     private final long memoryBytes;
     private final DecodingLimit limit;
@@ -52,6 +56,11 @@ public final class LearningCodec implements FrameCodec {
             private int checksum = MAGIC;
 
             @Override
+            public void allowSymbolStreams() {
+                coder = coder.hasSymbolStream() ? coder : new RangeEncoder(true);
+            }
+
+            @Override
             public int add(Report report) {
                 int before = coder.size();
                 chain.continues(coder, true);
@@ -63,8 +72,8 @@ public final class LearningCodec implements FrameCodec {
             public byte[] finish() {
                 chain.continues(coder, false);
                 byte[] body = coder.finish();
-                coder = new RangeEncoder();
-                checksum = checksum(checksum, body);
+                checksum = checksum(checksum, body) ^ (coder.hasUsedStream() ? STREAM_MARK : 0);
+                coder = new RangeEncoder(coder.hasSymbolStream());
                 return ByteBuffer.allocate(body.length + 4)
                         .put(body)
                         .putInt(checksum)
@@ -85,12 +94,12 @@ public final class LearningCodec implements FrameCodec {
                 byte[] body = Arrays.copyOf(frame, frame.length - 4);
                 int expected = checksum(checksum, body);
                 int found = ByteBuffer.wrap(frame).getInt(body.length);
-                if (found != expected) {
+                if (found != expected && found != (expected ^ STREAM_MARK)) {
                     throw new CorruptException("the frame is damaged or out of turn: expected checksum %08x, found %08x"
                             .formatted(expected, found));
                 }
                 checksum = found;
-                var coder = new RangeDecoder(body, limit);
+                var coder = new RangeDecoder(body, found != expected, limit);
                 var reports = new ArrayList<Report>();
                 while (chain.continues(coder, false)) {
                     reports.add(chain.read());

@@ -1,6 +1,7 @@
 package skycube.wire.codec;
 
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class ModelMemory {
 
     /** For each kind: that of the lanes with one key, of those with more, and of the large ones. */
     private final @Nullable ForecastCoder[] forecasts = new ForecastCoder[3 * ForecastValueKind.values().length];
+
+    private final Map<ForecastValueKind, SmallCountCoder> smallCounts = new EnumMap<>(ForecastValueKind.class);
 
     private final MovingAverage[] usualSpreads = Stream.of(ForecastValueKind.values())
             .map(_ -> new MovingAverage(1.2f, 512))
@@ -67,6 +70,10 @@ final class ModelMemory {
             forecasts[index] = forecast;
         }
         return forecast;
+    }
+
+    SmallCountCoder smallCounts(ForecastValueKind kind) {
+        return smallCounts.computeIfAbsent(kind, _ -> new SmallCountCoder());
     }
 
     VarianceCorrection newSpread(ForecastValueKind kind) {

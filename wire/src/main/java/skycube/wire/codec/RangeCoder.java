@@ -34,6 +34,12 @@ abstract sealed class RangeCoder permits RangeEncoder, RangeDecoder {
     /** One of the symbols of a {@link SymbolFrequencies} table. */
     abstract int symbol(char[] table, int symbol);
 
+    /** Whether the frame may have {@link #symbols}. */
+    abstract boolean hasSymbolStream();
+
+    /** At most a batch of symbols, each by the table of its context. They bypass the range coder. A decoder fills them in. */
+    abstract void symbols(char[][] tables, int[] contexts, int[] symbols, int size);
+
     /** As {@link #bits}, for at most 32. */
     abstract long fewBits(int count, long value);
 

@@ -1,9 +1,12 @@
 package skycube.wire.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 
 /** Follows a {@link RangeEncoder}, keeping the distance from the interval's low end to the point that it named. */
@@ -18,6 +21,7 @@ final class RangeDecoder extends RangeCoder {
     /** The frame's body, and enough zeros that a whole word can be read wherever a byte may be. */
     private final byte[] bytes;
 
+    private final @Nullable SymbolStreamDecoder stream;
     private final int end;
     private final long rawEndBit;
     private long rawBit;
@@ -31,13 +35,14 @@ final class RangeDecoder extends RangeCoder {
     private long spentWork;
 
     RangeDecoder(byte[] bytes) {
-        this(bytes, DecodingLimit.NONE);
+        this(bytes, false, DecodingLimit.NONE);
     }
 
-    RangeDecoder(byte[] bytes, DecodingLimit limit) {
+    RangeDecoder(byte[] bytes, boolean hasStream, DecodingLimit limit) {
         end = bytes.length + RANGE_BYTES;
         this.bytes = Arrays.copyOf(bytes, end + Long.BYTES);
         var in = new ByteReader(bytes);
+        stream = hasStream ? new SymbolStreamDecoder(in.bytes()) : null;
         int rawBytes = in.count();
         rawBit = 8L * in.skip(rawBytes);
         rawEndBit = rawBit + 8L * rawBytes;
@@ -81,6 +86,16 @@ final class RangeDecoder extends RangeCoder {
         range = unit * (table[symbol + 1] - table[symbol]);
         widen();
         return symbol;
+    }
+
+    @Override
+    boolean hasSymbolStream() {
+        return stream != null;
+    }
+
+    @Override
+    void symbols(char[][] tables, int[] contexts, int[] symbols, int size) {
+        requireNonNull(stream).read(tables, contexts, symbols, size);
     }
 
     @Override

@@ -14,8 +14,36 @@ final class RangeEncoder extends RangeCoder {
     private long rawBits;
     private int rawCount;
 
+    private final SymbolStreamEncoder stream = new SymbolStreamEncoder();
+    private final boolean mayUseStream;
+
+    RangeEncoder() {
+        this(false);
+    }
+
+    RangeEncoder(boolean mayUseStream) {
+        this.mayUseStream = mayUseStream;
+    }
+
     int size() {
-        return size + rawBytes.size();
+        return size + rawBytes.size() + stream.size();
+    }
+
+    /** A frame without any {@link #symbols} is the same as if it could not have had them. */
+    boolean hasUsedStream() {
+        return !stream.isEmpty();
+    }
+
+    @Override
+    boolean hasSymbolStream() {
+        return mayUseStream;
+    }
+
+    @Override
+    void symbols(char[][] tables, int[] contexts, int[] symbols, int count) {
+        for (int at = 0; at < count; at++) {
+            stream.add(tables[contexts[at]], symbols[at]);
+        }
     }
 
     @Override
@@ -70,7 +98,11 @@ final class RangeEncoder extends RangeCoder {
         shift();
         long paidFor = Math.ceilDiv(work - FREE_WORK, WORK_PER_BYTE);
         fewBits(7, 0);
-        var body = new ByteWriter().bytes(rawBytes.toArray()).raw(bytes, 0, size);
+        var body = new ByteWriter();
+        if (hasUsedStream()) {
+            body.bytes(stream.finish());
+        }
+        body.bytes(rawBytes.toArray()).raw(bytes, 0, size);
         return Arrays.copyOf(body.toArray(), Math.toIntExact(Math.max(body.size(), paidFor)));
     }
 

@@ -87,7 +87,7 @@ final class ScaleChooser {
         return SymbolPriors.fromZero(mean, mean * Math.max(1, mean / 4) * middleOf(3 * (shape % DISPERSIONS) - 4));
     }
 
-    private static double middleOf(int grade) {
+    static double middleOf(int grade) {
         return Float.intBitsToFloat((grade + (127 << 2)) << 21 | 1 << 20);
     }
 }

@@ -1,5 +1,7 @@
 package skycube.wire.codec;
 
+import java.util.function.IntUnaryOperator;
+
 /** The chances of a {@link ForecastCoder}'s symbols in a context that has seen nothing yet. Each leaves some room for far wider spreads. */
 final class SymbolPriors {
     private static final double WIDE_SHARE = 0.06f;
@@ -9,9 +11,18 @@ final class SymbolPriors {
 
     /** Negative binomial distributions, which are those of counts that come in bursts. */
     static float[] fromZero(double mean, double variance) {
+        return ofCounts(mean, variance, ValueQuantizer::of);
+    }
+
+    /** The same for a {@link SmallCountCoder}, whose symbols are the counts themselves. */
+    static float[] ofSmallCounts(double mean, double variance) {
+        return ofCounts(mean, variance, count -> count);
+    }
+
+    private static float[] ofCounts(double mean, double variance, IntUnaryOperator symbolOf) {
         double[] chances = new double[SymbolFrequencies.SYMBOLS];
-        addNegativeBinomial(chances, 1 - WIDE_SHARE, mean, Math.max(variance, 1.02 * mean));
-        addNegativeBinomial(chances, WIDE_SHARE, 2 * mean, 16 * (variance + mean));
+        addNegativeBinomial(chances, symbolOf, 1 - WIDE_SHARE, mean, Math.max(variance, 1.02 * mean));
+        addNegativeBinomial(chances, symbolOf, WIDE_SHARE, 2 * mean, 16 * (variance + mean));
         return normalized(chances);
     }
 
@@ -29,14 +40,15 @@ final class SymbolPriors {
         return normalized(chances);
     }
 
-    private static void addNegativeBinomial(double[] chances, double share, double mean, double variance) {
+    private static void addNegativeBinomial(
+            double[] chances, IntUnaryOperator symbolOf, double share, double mean, double variance) {
         double success = mean / variance;
         double rounds = mean * success / (1 - success);
         double chance = share * StrictMath.pow(success, rounds);
         for (int value = 0;
-                ValueQuantizer.of(value) < ForecastCoder.ESCAPE && (value < mean || chance > 1e-9);
+                symbolOf.applyAsInt(value) < ForecastCoder.ESCAPE && (value < mean || chance > 1e-9);
                 value++) {
-            chances[ValueQuantizer.of(value)] += chance;
+            chances[symbolOf.applyAsInt(value)] += chance;
             chance *= (value + rounds) / (value + 1) * (1 - success);
         }
     }

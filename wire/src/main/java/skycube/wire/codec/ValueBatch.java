@@ -17,7 +17,21 @@ final class ValueBatch {
     /** An encoder fills these in, and a decoder reads them. */
     final long[] values = new long[CAPACITY];
 
-    /** The places of the values that are large enough to be echoes, and the cue of each. */
+    /** What a {@link CountModel} knows of a run of keys, and then finds. */
+    final float[] rates = new float[CAPACITY];
+
+    final float[] doubts = new float[CAPACITY];
+    final float[] found = new float[CAPACITY];
+
+    /** What a {@link SmallCountCoder} makes of the values. */
+    final int[] contexts = new int[CAPACITY];
+
+    final int[] symbols = new int[CAPACITY];
+
+    /** The places of the values that are left to a {@link ForecastCoder} or an echo. */
+    final int[] rest = new int[CAPACITY];
+
+    /** The places in {@link #rest} of the values that are large enough to be echoes, and the cue of each. */
     final int[] loud = new int[CAPACITY];
 
     final int[] cues = new int[CAPACITY];

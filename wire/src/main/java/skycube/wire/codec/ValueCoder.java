@@ -46,34 +46,47 @@ final class ValueCoder {
     void code(RangeCoder coder, int size, long @Nullable [] records, int firstCell) {
         ForecastCoder forecast = memory.forecast(kind, roster);
         ValueBatch batch = memory.batch;
-        int loud = findLoud(batch, size, records, firstCell);
+        int rest = codeSmallCounts(coder, batch, size);
+        int loud = findLoud(batch, rest, records, firstCell);
         boolean usesEchoes = coder instanceof RangeEncoder && areMostlyEchoes(batch, loud);
         int uncoded = 0;
         for (int index = 0; index < loud; index++) {
-            int at = batch.loud[index];
+            int place = batch.loud[index];
+            int at = batch.rest[place];
             int cue = batch.cues[index];
             if (memory.echoes.has(cue) && isEcho(coder, usesEchoes && batch.values[at] == memory.echoes.get(cue))) {
-                forecast.code(coder, batch, uncoded, at);
+                forecast.code(coder, batch, uncoded, place);
                 batch.values[at] = memory.echoes.get(cue);
-                uncoded = at + 1;
+                uncoded = place + 1;
             }
         }
-        forecast.code(coder, batch, uncoded, size);
+        forecast.code(coder, batch, uncoded, rest);
         for (int index = 0; index < loud; index++) {
-            memory.echoes.put(batch.cues[index], batch.values[batch.loud[index]]);
+            memory.echoes.put(batch.cues[index], batch.values[batch.rest[batch.loud[index]]]);
         }
         coder.witness(batch.values, size);
+    }
+
+    /** Returns how many values are left, and notes them in the batch. */
+    private int codeSmallCounts(RangeCoder coder, ValueBatch batch, int size) {
+        if (roster.isLarge() && !kind.isAmount() && size > 1 && coder.hasSymbolStream()) {
+            return memory.smallCounts(kind).code(coder, batch, size);
+        }
+        for (int at = 0; at < size; at++) {
+            batch.rest[at] = at;
+        }
+        return size;
     }
 
     /** Notes in the batch the values that are large enough to be echoes, and returns how many they are. */
     private int findLoud(ValueBatch batch, int size, long @Nullable [] records, int firstCell) {
         int loud = 0;
-        for (int at = 0; at < size; at++) {
-            batch.loud[loud] = at;
-            loud += (leastEcho - 1 - ForecastCoder.grade(batch.means[at])) >>> 31;
+        for (int place = 0; place < size; place++) {
+            batch.loud[loud] = place;
+            loud += (leastEcho - 1 - ForecastCoder.grade(batch.means[batch.rest[place]])) >>> 31;
         }
         for (int index = 0; index < loud; index++) {
-            int at = batch.loud[index];
+            int at = batch.rest[batch.loud[index]];
             batch.cues[index] = HashedBitModel.of(
                     roster.hash(batch.slots[at], tableCue), records == null ? 0 : records[firstCell + at]);
         }
@@ -85,7 +98,7 @@ final class ValueCoder {
         int lead = 0;
         for (int index = 0; index < loud; index++) {
             if (memory.echoes.has(batch.cues[index])) {
-                long value = batch.values[batch.loud[index]];
+                long value = batch.values[batch.rest[batch.loud[index]]];
                 lead += value == memory.echoes.get(batch.cues[index]) ? (64 - Long.numberOfLeadingZeros(value)) : -4;
             }
         }

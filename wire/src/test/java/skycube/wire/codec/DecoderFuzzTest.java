@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,15 +32,35 @@ final class DecoderFuzzTest {
                 .filter(seed -> seed.length < 1500);
     }
 
-    /** It goes round the checksum, as a hostile peer could. */
+    /** One frame, whose second table is of a large lane. */
+    static Stream<byte[]> seedsWithStreams() {
+        var link = new Link(new LearningCodec());
+        link.allowSymbolStreams();
+        var listings = new LargeListings(new SplittableRandom(1));
+        byte[] frame = link.send(List.of(listings.steady(), listings.steady()));
+        return Stream.of(new ByteWriter().bytes(body(frame)).toArray());
+    }
+
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "15m")
     void anyBytesAreDecodedOrRefusedAsCorrupt(byte[] input) {
-        var chain = new ChainCoder(MEMORY_BYTES);
+        decodeOrRefuse(input, MEMORY_BYTES, false);
+    }
+
+    @MethodSource("seedsWithStreams")
+    @FuzzTest(maxDuration = "15m")
+    void anyBytesWithASymbolStreamAreDecodedOrRefusedAsCorrupt(byte[] input) {
+        decodeOrRefuse(input, LearningCodec.DEFAULT_MEMORY_BYTES, true);
+    }
+
+    /** It goes round the checksum, as a hostile peer could. */
+    private static void decodeOrRefuse(byte[] input, long memoryBytes, boolean haveStreams) {
+        var chain = new ChainCoder(memoryBytes);
         var in = new ByteReader(input);
         try {
             while (in.remaining() > 0) {
-                var coder = new RangeDecoder(in.raw(Math.min((int) in.varint(), in.remaining())));
+                var coder = new RangeDecoder(
+                        in.raw(Math.min((int) in.varint(), in.remaining())), haveStreams, DecodingLimit.NONE);
                 while (chain.continues(coder, false)) {
                     Report report = chain.read();
                     report.blocks()

@@ -25,6 +25,10 @@ final class Link {
         decoder = codec.decoder();
     }
 
+    void allowSymbolStreams() {
+        encoder.allowSymbolStreams();
+    }
+
     /** Returns the frame. */
     byte[] send(List<Report> reports) {
         reports.forEach(encoder::add);
