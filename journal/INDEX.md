@@ -151,9 +151,11 @@
 - [Carrying the link: what TLS costs](decisions/link-transport.md)
 - [Coding the frames, and what else the bytes went on](decisions/codec.md)
 - [Decoding frames faster, without more bytes](decisions/codec-speed.md)
+- [Decoding large listings by tables](decisions/symbol-streams.md)
 - [Facts: a site keeps what is unsent, not what was sent](decisions/facts.md)
 - [Histograms that are fine only near their percentiles](decisions/percentile-bands.md)
 - [How bytes grow, what a failover costs, and when the backlog will be done](decisions/scaling.md)
+- [Queries that nobody watches](decisions/unwatched-queries.md)
 - [Rules on ratios at 60 and 300 sites](decisions/rules-at-many-sites.md)
 - [Sliding windows share their slides at the site](decisions/shared-slides.md)
 - [The link controller: a measured rate, not a ladder](decisions/link-controller.md)
