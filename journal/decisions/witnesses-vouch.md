@@ -32,6 +32,7 @@ and the backlog's verdict had the same hole. A witness is now asked only on a co
 ## What stays open
 
 With three sites and a second one out of reach, or with fewer sites, the backlog still waits. S and the absent site are then a quorum, so B may have a final of which no node in reach has a trace.
-The way out is to have every final witnessed by all three, and then one absent site would stop the finals that do not need it.
+Having every final witnessed by all three would close that, but one absent site would then stop the finals that do not need it. With two or three sites, A could instead be a witness of B's finals, for a round trip on each.
+That was not built. With one site, B makes finals alone, and nothing can help.
 
-**Tests.** `RebootWithoutHubTest`.
+**Tests.** `RebootWithoutHubTest`, and the seeds above 400,000 with `--operators`.

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.World;
 
 /** The operator who looks after the fleet. It begins each of a scenario's actions on time, side by side. */
@@ -71,6 +72,17 @@ final class FleetActionRunner {
                         .toString()));
     }
 
+    private void setClocksBack(Producer site, ProcedureContext tools) {
+        long millis = tools.random.nextInt(8_000, 3_600_000) >> tools.random.nextInt(8);
+        List<SimulatedNode> nodes = site.history().site().nodes();
+        Runnable endExcuse = tools.begin(Fault.Kind.NODE_CLOCK, site);
+        nodes.forEach(node -> node.machine().setClockOff(-millis));
+        steps.after(tools.random.nextInt(10_000, 60_000), () -> {
+            nodes.forEach(node -> node.machine().setClockOff(0));
+            endExcuse.run();
+        });
+    }
+
     private void begin(OperatorAction action, ProcedureContext tools) {
         files.attendToRefusals();
         SimulatedHub hub = world.hubs().get(action.hub());
@@ -107,7 +119,13 @@ final class FleetActionRunner {
             case HIDE_HUB_AND_SITE ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> hubs.hideAndGiveUp(hub, site, writeOffs, done)));
             case RESTORE_SITE_UNNOTICED ->
-                tools.alone(site, () -> tools.withHubsInPlace(done -> restores.goBackUnnoticed(site, hub, done)));
+                tools.alone(
+                        site, () -> tools.withHubsInPlace(done -> restores.goBackUnnoticed(site, hub, false, done)));
+            case RESTORE_SITE_AS_IF_REBOOTED ->
+                tools.alone(site, () -> tools.withHubsInPlace(done -> restores.goBackUnnoticed(site, hub, true, done)));
+            case REBOOT_SITE_WITHOUT_HUB ->
+                tools.alone(site, () -> tools.withHubsInPlace(done -> restores.rebootWithout(hub, site, done)));
+            case SET_SITE_CLOCKS_BACK -> () -> setClocksBack(site, tools);
             case DRAIN_SITE -> () -> new SiteDrainProcedure(tools, site).drain(hub);
             case WRONG_CERTIFICATE -> () -> new WrongCertificateFault(tools).giveToLeaderOf(site);
             case REBUILD_ALL_SITES -> restores::rebuildAllSites;

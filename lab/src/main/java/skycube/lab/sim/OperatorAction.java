@@ -60,7 +60,13 @@ public record OperatorAction(Kind kind, int site, int hub, long at) {
         /** The site goes back to a copy that the hub has heard nothing beyond, and the other hub is then stopped. */
         RESTORE_SITE_UNNOTICED,
         /** The site is drained, perhaps twice, and mostly switched off. It is started again before or after the drain's end. */
-        DRAIN_SITE
+        DRAIN_SITE,
+        /** The hub is stopped, and the site's machines reboot meanwhile. */
+        REBOOT_SITE_WITHOUT_HUB,
+        /** As {@link #RESTORE_SITE_UNNOTICED}, but only the disks go back, so the nodes take it for a reboot. */
+        RESTORE_SITE_AS_IF_REBOOTED,
+        /** For a while all three of the site's clocks are behind. */
+        SET_SITE_CLOCKS_BACK
     }
 
     @Override

@@ -35,6 +35,9 @@ public record Scenario(
     /** The operated seeds above this have three to seven sites, and drain some. */
     static final long SEEDS_WITHOUT_DRAINS = 300_000;
 
+    /** The operated seeds above this have four to seven sites, which reboot while a hub is away, and whose clocks fall behind. */
+    static final long SEEDS_WITHOUT_SITE_REBOOTS = 400_000;
+
     /** One in which no operator changes the fleet. */
     public Scenario(
             long seed,
@@ -57,6 +60,9 @@ public record Scenario(
 
     /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
     public static Scenario operated(long seed) {
+        if (seed > SEEDS_WITHOUT_SITE_REBOOTS) {
+            return new ScenarioGenerator(seed, 4 + (int) (seed % 4)).rebooted();
+        }
         if (seed > SEEDS_WITHOUT_DRAINS) {
             return new ScenarioGenerator(seed, 3 + (int) (seed % 5)).drained();
         }

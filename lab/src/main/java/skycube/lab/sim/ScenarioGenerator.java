@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import skycube.lab.sim.Fault.Kind;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
@@ -287,6 +288,23 @@ final class ScenarioGenerator {
                     random.nextInt(2),
                     drain.at() + random.nextInt(-10_000, 30_000)));
         }
+        return new Scenario(
+                seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), faults, actions);
+    }
+
+    /** The queries of {@link #operated} and some of its faults, with reboots, snapshots and slow clocks in the place of its actions. */
+    Scenario rebooted() {
+        Scenario base = operated();
+        List<Fault> faults = base.faults().stream()
+                .filter(fault -> random.nextInt(3) == 0 && fault.kind() != Kind.NODE_CLOCK)
+                .toList();
+        List<OperatorAction> actions = Stream.of(
+                        OperatorAction.Kind.REBOOT_SITE_WITHOUT_HUB,
+                        OperatorAction.Kind.RESTORE_SITE_AS_IF_REBOOTED,
+                        OperatorAction.Kind.SET_SITE_CLOCKS_BACK)
+                .filter(_ -> random.nextInt(3) > 0)
+                .map(kind -> new OperatorAction(kind, random.nextInt(sites), random.nextInt(2), faultGenerator.start()))
+                .toList();
         return new Scenario(
                 seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), faults, actions);
     }

@@ -71,14 +71,14 @@ final class SiteRestoreProcedure {
     }
 
     /** The hubs are away in turn, so that only the other sites know of the history that the site loses. */
-    void goBackUnnoticed(Producer site, SimulatedHub away, Runnable done) {
+    void goBackUnnoticed(Producer site, SimulatedHub away, boolean looksLikeReboot, Runnable done) {
         SimulatedHub other = tools.world.hubs().get(1 - tools.world.hubs().indexOf(away));
         Runnable startAway = stop(away);
         SimulatedLog copy = site.history().site().log().copy();
         int losses = lossesOf(site);
         tools.steps.after(tools.random.nextInt(10_000, 30_000), () -> {
             Runnable startOther = stop(other);
-            restore(site, copy, false, () -> {
+            restore(site, looksLikeReboot ? copy.onCopiedFolders() : copy, false, () -> {
                 startAway.run();
                 tools.steps.after(tools.random.nextInt(15_000, 40_000), () -> {
                     startOther.run();
@@ -87,6 +87,26 @@ final class SiteRestoreProcedure {
                         tools.release(site);
                         done.run();
                     });
+                });
+            });
+        });
+    }
+
+    /** Windows that end meanwhile may be 503 until the witnesses or that hub have checked the log, so the other hub is excused too. */
+    void rebootWithout(SimulatedHub away, Producer site, Runnable done) {
+        Runnable startAway = stop(away);
+        tools.steps.after(tools.random.nextInt(20_000), () -> {
+            Runnable endExcuse = tools.files.beginOutage(
+                    tools.world.hubs().get(1 - tools.world.hubs().indexOf(away)));
+            tools.stop(site);
+            site.history().site().log().onCopiedFolders();
+            tools.steps.after(tools.random.nextInt(1_000, 15_000), () -> {
+                tools.start(site);
+                tools.steps.after(tools.random.nextInt(30_000, 70_000), () -> {
+                    startAway.run();
+                    endExcuse.run();
+                    tools.release(site);
+                    done.run();
                 });
             });
         });

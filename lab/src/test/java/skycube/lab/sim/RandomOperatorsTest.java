@@ -27,7 +27,8 @@ class RandomOperatorsTest {
                         LongStream.rangeClosed(20_001, 20_020),
                         LongStream.rangeClosed(100_001, 100_015),
                         LongStream.rangeClosed(200_001, 200_035),
-                        LongStream.rangeClosed(300_001, 300_025),
+                        LongStream.rangeClosed(300_001, 300_015),
+                        LongStream.rangeClosed(400_001, 400_008),
                         LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
                 .mapToObj(Scenario::operated);
