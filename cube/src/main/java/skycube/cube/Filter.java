@@ -1,8 +1,10 @@
 package skycube.cube;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A condition on one record, in a logic of two values. Null fails every test of text, and lies only in a range that holds
@@ -31,7 +33,18 @@ public sealed interface Filter {
     record Between(Column column, long low, long high) implements Filter {}
 
     /** A text column is one of these. */
-    record In(Column column, List<String> values) implements Filter {}
+    record In(Column column, List<String> values) implements Filter {
+        /** It looks only at the ends of the list. A site hashes a bundle's view for each member, at every change of the catalog. */
+        @Override
+        public int hashCode() {
+            return values.isEmpty() ? 0 : Objects.hash(column, values.size(), values.getFirst(), values.getLast());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof In in && column.equals(in.column) && values.equals(in.values);
+        }
+    }
 
     /** A text column sorts before this, or with it if {@code orEqual}, by UTF-8 bytes. */
     record Before(Column column, String limit, boolean orEqual) implements Filter {}
