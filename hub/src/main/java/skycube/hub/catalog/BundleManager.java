@@ -83,7 +83,7 @@ public final class BundleManager {
         long pauseMillis = now.since(changedAt) < QUIET_MILLIS ? ROUND_MILLIS : QUIET_MILLIS;
         if (isServing && now.since(roundAt) >= pauseMillis && Feature.BUNDLES.isOnIn(fleet)) {
             roundAt = now.elapsed();
-            deleteUnused(fleet);
+            deleteUnused();
             // While the other hub cannot copy a bundle, the sites would report its members twice.
             if (writer.isInStep(now) && links.sites().time().hasSecondClock(now)) {
                 add(fleet.hubs().getFirst().name(), writer.time());
@@ -113,9 +113,7 @@ public final class BundleManager {
     /** A hub on an old disk can still use a bundle that it has deleted since. It adds that again, in the same place among its others. */
     private void renewIfLost(QueryDefinition removed) {
         if (catalogStore.catalog().find(removed.id()).isEmpty() && isNoted(removed)) {
-            if (links.sites().fleet().hub(self).isPresent()) {
-                writer.learn(List.of(noted(removed.bundle().orElseThrow(), removed.createdAt())));
-            }
+            writer.learn(List.of(noted(removed.bundle().orElseThrow(), removed.createdAt())));
             store.write(List.of(new Store.Remove(keyOf(removed.id()))));
         }
     }
@@ -131,7 +129,8 @@ public final class BundleManager {
         return carrier;
     }
 
-    private void deleteUnused(Fleet fleet) {
+    /** A removed hub's bundles stay, since it may be added again with windows that it has shown from them. Sites ignore them meanwhile. */
+    private void deleteUnused() {
         Set<BundleIndex.Entry> used = new HashSet<>();
         for (LiveQueryState query : index.all().isEmpty() ? List.<LiveQueryState>of() : plans.queries()) {
             query.sharedPlan().reportedViews().member().stream()
@@ -142,9 +141,7 @@ public final class BundleManager {
                     .forEach(period -> used.add(period.entry()));
         }
         delete(index.all().stream()
-                .filter(entry -> entry.bundle().hub().equals(self)
-                        ? !used.contains(entry)
-                        : fleet.hub(entry.bundle().hub()).isEmpty())
+                .filter(entry -> entry.bundle().hub().equals(self) && !used.contains(entry))
                 .map(BundleIndex.Entry::carrier));
     }
 

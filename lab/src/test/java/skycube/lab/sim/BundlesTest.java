@@ -125,6 +125,15 @@ class BundlesTest {
         assertThat(bundled).contains(true);
     }
 
+    /** The other hub deleted its bundles meanwhile, and a window went back to what the member's own view had of it. */
+    @Test
+    @Slow
+    void aHubThatIsRemovedAndAddedAgainKeepsItsBundles() {
+        assertThat(Simulation.run(BundleScenarios.in(Scenario.operated(200_008)))
+                        .report())
+                .isEmpty();
+    }
+
     private static boolean isInexactAfterBundling(Answer answer) {
         return !answer.exact() && answer.window().start() >= EPOCH + 40_000;
     }
