@@ -60,6 +60,7 @@
 - [One check for every start on disks that may be old](decisions/starts-on-old-disks.md)
 - [One full disk, and two](decisions/full-disks.md)
 - [Reading lines: our own parser, held to Jackson's verdicts](decisions/parser.md)
+- [Reading log formats at a site's full rate](decisions/quick-formats.md)
 - [Sorting record files once they have ended](decisions/sorted-segments.md)
 - [The format of a batch, and why it is not Parquet](decisions/batch-format.md)
 - [The same receipt for 500,000 producers](decisions/producer-names.md)
