@@ -694,6 +694,7 @@
 
 - [A hub that is cut off can revive a page](bugs/0.4.0/cut-off-hub-revives-page.md)
 - [A quick rolling restart repeated a page](bugs/0.4.0/rolling-restart-repeats-page.md)
+- [A restarted hub repeated a page that the other had ended](bugs/0.4.0/restarted-hub-repeats-ended-page.md)
 - [A rule on a maximum or minimum paged on a window's first records](bugs/0.4.0/rule-on-extreme-pages-falsely.md)
 - [A sliding rule paged for a blip](bugs/0.4.0/sliding-rule-pages-falsely.md)
 - [An alert ended although a missing site had records in its row](bugs/0.4.0/records-sent-ahead-hold-no-alert.md)

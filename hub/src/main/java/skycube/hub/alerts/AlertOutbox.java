@@ -123,6 +123,11 @@ public final class AlertOutbox {
         }
     }
 
+    /** Of the owner's pages, exactly those with these labels are not renewed for now. */
+    synchronized void withholdRenewals(String owner, Set<SortedMap<String, String>> labels) {
+        byOwner.getOrDefault(owner, Set.of()).forEach(page -> page.isWithheld = labels.contains(page.alert.labels()));
+    }
+
     synchronized List<Alert> firingOf(String owner) {
         return byOwner.getOrDefault(owner, Set.of()).stream()
                 .filter(firedAlert -> !firedAlert.isEnded && !resolutions.containsKey(firedAlert))
@@ -151,7 +156,7 @@ public final class AlertOutbox {
                 .take(
                         BATCH,
                         renewUpTo,
-                        resolutions::containsKey,
+                        firedAlert -> firedAlert.isWithheld || resolutions.containsKey(firedAlert),
                         firedAlert -> firedAlert.mayBeOver(time, reach.onlyTwinMayHear()),
                         now)
                 .stream()

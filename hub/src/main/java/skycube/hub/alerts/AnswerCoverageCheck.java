@@ -38,11 +38,16 @@ final class AnswerCoverageCheck {
         this.hub = hub;
         missing = new HashSet<>(answer.missing());
         empty = new HashSet<>(answer.sitesWithoutRecords());
-        hasEnded = answer.isFinal()
-                || end() <= hub.time()
-                || answer.sites().stream().anyMatch(Answer.Coverage::complete);
+        hasEnded = answer.isFinal() || end() <= hub.time() || isSealed(answer);
         isSettled =
                 hasEnded && answer.sites().stream().allMatch(site -> site.complete() || missing.contains(site.site()));
+    }
+
+    /** Whether the sites in reach show that the window has ended. One site's seal does not, since a drained site seals ahead. */
+    static boolean isSealed(Answer answer) {
+        return answer.sites().stream().anyMatch(Answer.Coverage::complete)
+                && answer.sites().stream()
+                        .allMatch(site -> site.complete() || answer.missing().contains(site.site()));
     }
 
     long end() {

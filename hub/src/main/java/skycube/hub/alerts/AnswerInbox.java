@@ -69,12 +69,12 @@ final class AnswerInbox {
         return waiting.isEmpty() ? Long.MAX_VALUE : dueAt(waiting.firstEntry().getValue());
     }
 
-    /** A window is due once the one before it has ended. A site that has sealed it knows that better than this hub's clock. */
+    /** A window is due once the one before it has ended. Sites that have sealed it know that better than this hub's clock. */
     private long dueAt(Answer answer) {
         boolean isDueAnyway = windows.slide() == windows.length()
                 || answer.window().start() == windows.first()
                 || answer.isFinal()
-                || answer.sites().stream().anyMatch(Answer.Coverage::complete);
+                || AnswerCoverageCheck.isSealed(answer);
         return isDueAnyway ? Long.MIN_VALUE : answer.window().end() - windows.slide();
     }
 

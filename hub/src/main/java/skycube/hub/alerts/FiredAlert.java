@@ -18,6 +18,9 @@ final class FiredAlert {
 
     long endedAt;
 
+    /** Whether the other hub has probably ended it, so that a renewal would page again. */
+    boolean isWithheld;
+
     /** The elapsed time before which it is not resolved. */
     long lastsUntil = Long.MIN_VALUE;
 

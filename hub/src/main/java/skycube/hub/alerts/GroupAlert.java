@@ -86,6 +86,11 @@ final class GroupAlert {
         return isFiring() || lastTrueIn > endedIn;
     }
 
+    /** Whether it fires only until a new window confirms what a {@linkplain RuleEvaluationContext#hasMissed missed} one has proved. */
+    boolean isProbablyOver() {
+        return isFiring() && clearedIn >= firedIn;
+    }
+
     boolean isShown() {
         return needsProof() || listedIn > endedIn;
     }

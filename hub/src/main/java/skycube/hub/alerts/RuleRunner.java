@@ -317,6 +317,7 @@ final class RuleRunner {
                         query.windows().length(),
                         query.windows().slide(),
                         parts.clock().get());
+        parts.outbox().withholdRenewals(owner, current.probablyOver());
         end();
     }
 

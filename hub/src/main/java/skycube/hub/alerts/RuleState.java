@@ -4,9 +4,12 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.model.Answer;
 
@@ -141,6 +144,14 @@ final class RuleState {
                 .filter(GroupAlert::isShown)
                 .map(GroupAlert::snapshot)
                 .toList();
+    }
+
+    /** The labels of the alerts that {@linkplain GroupAlert#isProbablyOver are probably over}. */
+    Set<SortedMap<String, String>> probablyOver() {
+        return alerts.values().stream()
+                .filter(GroupAlert::isProbablyOver)
+                .map(alert -> alert.snapshot().labels())
+                .collect(Collectors.toSet());
     }
 
     /** How many more alerts there would be without the cap, in the recent window that has the most. */

@@ -121,6 +121,17 @@ class AbsentSitesTest {
         assertThat(firing()).containsExactly("x");
     }
 
+    @Test
+    void aDrainedSitesSealAheadNeitherEndsAWindowNorMakesASlidingOneDue() {
+        state = state(true, BY_SITE, 0);
+        judge(51, window(5).complete("b").with("b"));
+        var inbox = new AnswerInbox(new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS / 2, 0));
+        inbox.add(window(5).complete("b").build());
+
+        assertThat(firing()).isEmpty();
+        assertThat(inbox.peek(51_000)).isNull();
+    }
+
     private void judge(int second, MadeUpAnswer answer) {
         var fleet = new FleetFacts(Map.of(), Map.of(), shares, Map.of("b", overdue));
         state.judge(
