@@ -2,11 +2,9 @@ package skycube.site.uplink;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -60,12 +58,6 @@ final class FrameScheduler implements FrameSource {
     /** Asks that arrived before the site's log had their query, as the first asks of a one-time question do. */
     private record Early(Orders orders, long at) {}
 
-    private record Refresh(ViewReporter channel, long wantedBytes, long effort) {
-        int magnitude() {
-            return 64 - Long.numberOfLeadingZeros(effort >> 12);
-        }
-    }
-
     /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
     private record Errand(ViewReporter channel, WindowOutbox outbox, long bytes, long urgentBytes) {
         /** What to send in one go: an urgent part does not take a long tail along. */
@@ -83,7 +75,7 @@ final class FrameScheduler implements FrameSource {
 
     private final WorkTimer timer;
     private final ViewReporterSet channels = new ViewReporterSet();
-    private final SequencedSet<ViewReporter> due = new LinkedHashSet<>();
+    private final DueRefreshes due = new DueRefreshes();
     private final List<Early> earlyOrders = new ArrayList<>();
     private final WindowLoadAdmission admission;
     private final TailRateLimit pace = new TailRateLimit();
@@ -105,7 +97,6 @@ final class FrameScheduler implements FrameSource {
     /** Whether the last frame was full before it came to the refreshes that are due. The next then begins with those. */
     private boolean wereRefreshesCrowdedOut;
 
-    private long fairBytes;
     private long backlogBytes;
     private long tailBytes;
     private long creditBytes = Long.MAX_VALUE;
@@ -113,9 +104,6 @@ final class FrameScheduler implements FrameSource {
     private boolean areHubsLate;
 
     private boolean hasLoadedAhead;
-
-    /** Whether the present round is the first. That one has all views and whole windows, and takes seconds when the 15 s are half over. */
-    private boolean isFirstRound = true;
 
     /** No frame is built at an earlier cut, since the last leader may have reported up to here. */
     private long leastPosition;
@@ -158,7 +146,7 @@ final class FrameScheduler implements FrameSource {
                 (id, demands) -> next.add(channelFor(id, demands.getFirst().view())));
         Set<ViewReporter> gone = channels.replace(next);
         gone.forEach(channel -> channel.windows().close());
-        due.removeAll(gone);
+        due.removeIf(gone::contains);
         byView.forEach((id, demands) -> {
             if (!demands.equals(demanded.get(id))) {
                 channels.change(id, channel -> channel.demand(demands, cut.sealedBefore()));
@@ -166,7 +154,7 @@ final class FrameScheduler implements FrameSource {
         });
         demanded = byView;
         siblings = new SiblingViews(byView);
-        putWatchedFirst();
+        due.onWatchChanged();
         List<Early> waiting = earlyOrders.stream()
                 .filter(early -> now.since(early.at) < EARLY_MILLIS)
                 .toList();
@@ -299,7 +287,7 @@ final class FrameScheduler implements FrameSource {
         List<FirstReport> owed = firstReportsOf(channels.active().stream());
         sendCheap(owed, draft, maxBytes, now);
         answerQuestions(draft, maxBytes, now);
-        if (resumes && isFirstRound && !due.getFirst().isWatched() && !wereRefreshesCrowdedOut) {
+        if (resumes && due.areWatchedDone() && !wereRefreshesCrowdedOut) {
             // What the watched views have left over takes turns with refreshes that need no credit, so it needs none
             // either.
             creditBytes = areHubsLate ? creditBytes : Math.max(creditBytes, maxBytes);
@@ -314,7 +302,6 @@ final class FrameScheduler implements FrameSource {
         wereRefreshesCrowdedOut = !hasRefreshed && !due.isEmpty();
         if (hasRefreshed) {
             timer.onRefreshed();
-            isFirstRound &= !due.isEmpty();
         }
         if (due.isEmpty() && !ranOutOfTime) {
             topUp(owed, draft, maxBytes, false, now);
@@ -348,10 +335,11 @@ final class FrameScheduler implements FrameSource {
         boolean hasRefreshed = false;
         while (!due.isEmpty()
                 && draft.room() > 0
-                && (!hasRefreshed || due.getFirst().wantedBytes() < draft.room())) {
+                && (!hasRefreshed || due.next().wantedBytes() < draft.room())) {
             hasRefreshed = true;
-            long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
-            ViewReporter channel = due.removeFirst();
+            long bytes =
+                    Math.min(Math.min(due.fairBytes(), openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
+            ViewReporter channel = due.takeNext();
             channel.onHubWait(hubWaitMillis);
             channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
             channels.onRefreshed(channel, now);
@@ -385,8 +373,8 @@ final class FrameScheduler implements FrameSource {
      * Otherwise the last views of a slow round would be two rounds stale. A flood's increments are left to the cube, which bounds them.
      */
     private void renewCut(Now now) {
-        if (due.stream().mapToLong(ViewReporter::pendingBytes).sum() <= parts.memoryBytes() / 8
-                && !siblings.areSplitBy(due)) {
+        if (due.all().stream().mapToLong(ViewReporter::pendingBytes).sum() <= parts.memoryBytes() / 8
+                && !siblings.areSplitBy(due.all())) {
             takeCut(now);
             due.removeIf(channel -> !channel.isInCut());
         }
@@ -399,40 +387,10 @@ final class FrameScheduler implements FrameSource {
             channels.changeAll(channel -> channel.startOver(cut, timer::hasMergeTime, now));
         }
         parts.outboxes().enforce(channels.mayHoldMuch());
-        // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
-        // Where rounds are late, the stalest views cannot afford that.
-        List<Refresh> round = siblings.joining(
-                        channels.all(), channel -> channel.isDueWithin(timer.millisBetweenRounds(), now), now)
-                .map(channel -> new Refresh(channel, channel.wantedBytes(), channel.effort()))
-                .sorted(Comparator.comparingInt(Refresh::magnitude)
-                        .thenComparingLong(refresh -> timer.areRoundsLate() ? refresh.channel.reportedCutAt() : 0))
-                .toList();
-        round.forEach(refresh -> due.add(refresh.channel));
-        putWatchedFirst();
-        fairBytes = fairShare(round, 2 * bytesPerSecond);
-    }
-
-    private void putWatchedFirst() {
-        if (isFirstRound) {
-            List<ViewReporter> sorted = due.stream()
-                    .sorted(Comparator.comparing(channel -> !channel.isWatched()))
-                    .toList();
-            due.clear();
-            due.addAll(sorted);
-        }
-    }
-
-    /**
-     * The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing.
-     */
-    private static long fairShare(List<Refresh> round, long budget) {
-        long[] wanted = round.stream().mapToLong(Refresh::wantedBytes).sorted().toArray();
-        long left = budget;
-        int served = 0;
-        for (; served < wanted.length - 1 && wanted[served] <= left / (wanted.length - served); served++) {
-            left -= wanted[served];
-        }
-        return left / Math.max(1, wanted.length - served);
+        due.begin(
+                siblings.joining(channels.all(), channel -> channel.isDueWithin(timer.millisBetweenRounds(), now), now),
+                2 * bytesPerSecond,
+                timer.areRoundsLate());
     }
 
     private List<FirstReport> firstReportsOf(Stream<ViewReporter> some) {
@@ -445,13 +403,13 @@ final class FrameScheduler implements FrameSource {
     private void sendCheap(List<FirstReport> owed, FrameDraft draft, long maxBytes, Now now) {
         var toRefresh = new ArrayList<ViewReporter>();
         for (FirstReport report : owed) {
-            if (report.isCheap() && report.sealed().isEmpty() && due.contains(report.channel())) {
+            if (report.isCheap() && report.sealed().isEmpty() && due.all().contains(report.channel())) {
                 toRefresh.add(report.channel());
             } else if (report.isCheap() && !wereRefreshesCrowdedOut) {
                 send(report, draft, maxBytes, now);
             }
         }
-        toRefresh.reversed().forEach(due::addFirst);
+        due.putFirst(toRefresh);
     }
 
     /** What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it. */
