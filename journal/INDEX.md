@@ -25,6 +25,7 @@
 
 ### a site's cube
 
+- [A new leader's first seconds](decisions/failover.md)
 - [Copying the roll-up, and retention in the log](decisions/roll-up-copies.md)
 - [LIKE, and the work of one query's conditions](decisions/like.md)
 - [Panes: what a sealed slice leaves on disk](decisions/panes.md)
