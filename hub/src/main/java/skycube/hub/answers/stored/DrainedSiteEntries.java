@@ -31,7 +31,7 @@ public final class DrainedSiteEntries {
 
     /** Returns the same list if no site is drained. */
     public static List<Coverage> coveredIn(List<Coverage> stored) {
-        return stored.isEmpty() || !isDrained(stored.getLast())
+        return stored.stream().noneMatch(DrainedSiteEntries::isDrained)
                 ? stored
                 : stored.stream().filter(entry -> !isDrained(entry)).toList();
     }
