@@ -36,6 +36,9 @@ That is all that the 15 s allow. If a site's way to its hub dies in one directio
 A poller's wait of 2 s would cover 7.5 s, but a stream that begins during the fault would not be covered. So **an unread query with the usual refresh of 5 s
 saves only a sixth of its reports;** one with 1 s saves five sixths, and one on demand nearly all. The rest of the gain is in cells.
 
+With `--queries 10000 --read 1000`, all at a refresh of 5 s, a site sends 23,854 reports a minute for 43,052, and 654 kB for 664. That includes bundles, whose
+share was not measured apart. The large listings are among the 1,000 that are read, and a bundle is watched as soon as one member is.
+
 ## How a first reader knows that the sites have replied
 
 The first idea was to wait for a cut that is later than the read. But a hub knows a cut's time only as a lower bound, which can be a round trip early,
@@ -48,5 +51,7 @@ The wait is a `PublishDelay` and not a `Hold`. A hold drops the evaluation, so a
 
 - **Holding back a window's first seconds, by itself.** The hub saw that the site withheld something, and had it watch all 3,000 groups, which undid the gain.
   Not evaluating such a window mended that for one site, but with three another site's report began the evaluation.
+- **Releasing whatever was delayed at the deadline.** If the replies completed the window, its final waited for a claim, and the reader got the answer from before the
+  replies, with healthy sites as missing. `simulate --visits --bundles` found that at seed 6. Such a claim now counts as overdue at once, so the exact answer is shown.
 - **Waking part of a listing.** A first reader is promised an exact answer, and with `limit` or a search it still gets `row_count` and the order. So a reader of one row wakes all
   rows. A query for that one domain has a view of its own, and wakes nothing else.

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.Slow;
+import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.Watched;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
@@ -95,6 +97,28 @@ class UnwatchedQueriesTest {
 
         assertThat(hubs.answer(EAST, "q", 120).missing()).containsExactly("s2");
         assertThat(hubs.answer(EAST, "usual", 120).missing()).isEmpty();
+    }
+
+    @Test
+    void aFirstReaderWhoseWindowTheRepliesCompleteIsNotGivenTheAnswerFromBeforeThem() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED);
+        var request = new QueryRequest("q", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test")
+                .withOptions(new QueryOptions(true, OptionalLong.empty()));
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.runUntil(124);
+        var isClaimStuck = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, bytes, _) -> {
+            if (MessageCodec.decode(bytes) instanceof FleetMessage.ToVoter && !isClaimStuck.getAndSet(true)) {
+                hubs.cut(EAST, "s0", "s1", "s2");
+                hubs.cut(WEST, "s0", "s1", "s2");
+            }
+        });
+
+        Answer first = hubs.answer(EAST, "q", 60);
+
+        assertThat(isClaimStuck).isTrue();
+        assertThat(hubs.world().timeline().now()).isLessThanOrEqualTo(TwoHubs.at(126));
+        assertThat(first.missing()).isEmpty();
     }
 
     @Test

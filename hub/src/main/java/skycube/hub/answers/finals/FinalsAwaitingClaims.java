@@ -44,9 +44,14 @@ final class FinalsAwaitingClaims {
         return overdue.contains(pending);
     }
 
+    /** A window's first readers have already waited for the sites, so for them it is overdue at once. */
     void add(Need need, Offer offer, Now now) {
         if (byNeed.computeIfAbsent(need, _ -> new LinkedHashMap<>()).put(offer.pending, offer) == null) {
-            arrivals.add(new Arrival(offer.pending, need, now.elapsed()));
+            if (offer.pending.answer().awaitsWaking()) {
+                arrivals.addFirst(new Arrival(offer.pending, need, Now.LONG_AGO));
+            } else {
+                arrivals.add(new Arrival(offer.pending, need, now.elapsed()));
+            }
         }
     }
 

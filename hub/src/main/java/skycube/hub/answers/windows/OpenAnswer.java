@@ -88,6 +88,11 @@ public final class OpenAnswer {
         return shown != null || isDelayed();
     }
 
+    /** Whether first readers wait, and the only answer lacks some site's reply to them. */
+    public boolean awaitsWaking() {
+        return state instanceof Delayed delayed && delayed.delay.awaitsWaking();
+    }
+
     public boolean isKeptBack() {
         return state instanceof KeptBack;
     }

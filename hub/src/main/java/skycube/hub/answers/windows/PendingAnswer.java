@@ -413,6 +413,9 @@ public final class PendingAnswer implements WindowFacts {
     /** Readers have the answer before the final one while that is claimed and stored. */
     public void onAwaitingStore(long workMillis, Now now) {
         asks = SiteAsks.NONE;
+        if (answer.awaitsWaking()) {
+            answer.forget(); // The sites have replied since, so it would be wrong to name them as missing.
+        }
         endEvaluation(workMillis, now);
         answer.serveLastAnswer(now);
     }

@@ -84,6 +84,10 @@ public final class PublishDelay {
         awaitsWaking = awaitsSites;
     }
 
+    boolean awaitsWaking() {
+        return awaitsWaking;
+    }
+
     /** Whether readers who have asked should now have the answer before this one. */
     boolean hasWaited(Now now) {
         if (awaitsWaking) {
