@@ -12,10 +12,10 @@ import skycube.cube.columns.ColumnBlock;
 
 /** Answers a child's requests for blocks. It knows only one session's {@link BlockTable}s, so the child can reach no other rows. */
 final class BlockServer {
-    /** One exchange costs some 50 microseconds, and this much takes a child's thread ten times as long to scan. */
-    private static final int BATCH_BYTES = 128 << 10;
+    /** A child's thread scans this much in a few milliseconds, which hides the wait for the other threads' turns at the pipe. */
+    private static final int BATCH_BYTES = 512 << 10;
 
-    private static final int MAX_BATCH_BLOCKS = 32;
+    private static final int MAX_BATCH_BLOCKS = 64;
 
     /** Each may hold an archive's rows. */
     private static final int MAX_OPEN_SCANS = 64;

@@ -97,7 +97,7 @@ final class ChildProcess {
         return List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + (DuckDbPool.Limits.CHILD_HEAP_BYTES >> 20) + "m",
-                "-Xms16m",
+                limits.threads() == 1 ? "-Xms16m" : "-Xmn128m",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=" + (limits.threads() == 1 ? 1 : 4),
                 "-XX:-UsePerfData",

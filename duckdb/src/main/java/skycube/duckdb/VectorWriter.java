@@ -80,7 +80,7 @@ final class VectorWriter {
         @Nullable Object[] values = new Object[Math.min(rows, known.length)];
         long[] numbers = column.numbers();
         int count = 0;
-        for (int row = 0; row < rows; row++) {
+        for (int row = 0; row < (known.length == 1 ? 1 : rows); row++) { // With one value, all entries are 0 already.
             int place = hasDictionary ? (int) numbers[from + row] : row;
             if (known[place] == 0) {
                 values[count] = column.get(from + row);
@@ -88,8 +88,9 @@ final class VectorWriter {
             }
             entries[row] = known[place] - 1;
         }
-        copy(wordsOf(Arrays.copyOf(values, count), vector, memory), entries, vector.getType(), memory);
-        for (int row = 0; row < rows; row++) {
+        @Nullable Object[] used = Arrays.copyOf(values, count);
+        copy(wordsOf(used, vector, memory), entries, vector.getType(), memory);
+        for (int row = Arrays.asList(used).contains(null) ? 0 : rows; row < rows; row++) {
             if (values[entries[row]] == null) {
                 vector.setNull(row);
             }

@@ -71,7 +71,8 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 && site.degradedBy().isEmpty()
                 && !site.dataLoss()
                 && site.silentProducers() == 0
-                && !site.keptFrom().isAnyAfter(answer.window().start());
+                && (site.keptFrom().isEmpty()
+                        || !site.keptFrom().isAnyAfter(answer.window().start()));
     }
 
     private static List<String> union(List<String> some, List<String> others) {

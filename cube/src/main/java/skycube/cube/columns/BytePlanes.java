@@ -48,10 +48,11 @@ final class BytePlanes {
                 values[row] |= (bytes[row] & 0xffL) << shift;
             }
         }
-        long last = 0;
-        for (int row = 0; row < rows; row++) {
-            last = isDifferences ? last + ZigZag.decode(values[row]) : values[row];
-            values[row] = base + step * last;
+        for (int row = 0; row < rows && isDifferences; row++) {
+            values[row] = ZigZag.decode(values[row]) + (row == 0 ? 0 : values[row - 1]);
+        }
+        for (int row = 0; row < rows && (base != 0 || step != 1); row++) {
+            values[row] = base + step * values[row];
         }
         return values;
     }

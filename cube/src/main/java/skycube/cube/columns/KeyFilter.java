@@ -16,7 +16,21 @@ public sealed interface KeyFilter {
     KeyFilter ALL = new And(List.of());
 
     /** The least and the greatest of a column's values in some rows, both null if all are, and how many different ones there are. */
-    record Range(@Nullable Object least, @Nullable Object greatest, int distinct) {}
+    record Range(@Nullable Object least, @Nullable Object greatest, int distinct) {
+        /** For rows that nobody has looked at. It takes them to have a hundred values. */
+        public static final Range UNKNOWN = new Range(null, null, 100);
+    }
+
+    /** The test that all those make together, in as few steps as it can. */
+    static KeyFilter allOf(List<KeyFilter> terms) {
+        List<KeyFilter> needed =
+                terms.stream().filter(term -> !term.equals(ALL)).toList();
+        return needed.size() == 1 ? needed.getFirst() : new And(needed);
+    }
+
+    static KeyFilter anyOf(List<KeyFilter> terms) {
+        return terms.contains(ALL) ? ALL : terms.size() == 1 ? terms.getFirst() : new Or(terms);
+    }
 
     boolean passes(IntFunction<@Nullable Object> row);
 
@@ -101,6 +115,9 @@ public sealed interface KeyFilter {
         @Override
         public double shareOf(IntFunction<Range> ranges) {
             Range range = ranges.apply(column);
+            if (range.equals(Range.UNKNOWN)) {
+                return Math.min(1, values.size() / (double) range.distinct);
+            }
             return range.least == null || range.greatest == null
                     ? 0
                     : Math.min(
@@ -122,7 +139,8 @@ public sealed interface KeyFilter {
 
         @Override
         public double shareOf(IntFunction<Range> ranges) {
-            return overlaps(ranges.apply(column).least, ranges.apply(column).greatest) ? 1 : 0;
+            Range range = ranges.apply(column);
+            return range.equals(Range.UNKNOWN) || overlaps(range.least, range.greatest) ? 1 : 0;
         }
 
         private boolean overlaps(@Nullable Object least, @Nullable Object greatest) {

@@ -114,6 +114,11 @@ public final class ValueColumn {
         };
     }
 
+    /** Whether that row has the same value as the one before it. */
+    public boolean repeatsAt(int row) {
+        return row > 0 && numbers[row] == numbers[row - 1] && isNull(row) == isNull(row - 1);
+    }
+
     /** For each row, the long, the double's bits, or the place in the {@link #dictionary}. */
     public long[] numbers() {
         return numbers;

@@ -101,6 +101,7 @@ class OuterSqlTest {
             }
             checkFailureAndSite(cluster, oracle, start);
             checkAnswersTableAndAlert(east, start);
+            checkKeep(east);
 
             cluster.node("west").kill();
             Files.move(cluster.node("west").data(), folder.resolve("lost-disk"));
@@ -222,6 +223,21 @@ class OuterSqlTest {
                 "the alert",
                 PATIENCE,
                 () -> east.read("/v1/alerts").findValuesAsText("place").containsAll(List.of("S0", "S1")));
+    }
+
+    private static void checkKeep(NodeHttpClient east) throws Exception {
+        String sql = "SELECT count(*) AS n FROM requests";
+        for (Object bad : List.of("23h", "36501d", "-2d", "for ever", true)) {
+            var refusal = east.put("/v1/queries/kept", Map.of("sql", sql, "keep", bad));
+            assertThat(refusal.status()).isEqualTo(400);
+            assertThat(refusal.body().toString()).contains("keep");
+        }
+        assertThat(east.get("/v1/queries/kept").status()).isEqualTo(404);
+        assertThat(east.put("/v1/queries/kept", Map.of("sql", sql, "keep", "400d"))
+                        .body()
+                        .get("keep")
+                        .asText())
+                .isEqualTo("400d");
     }
 
     /** The question leaves its span to WHERE. */

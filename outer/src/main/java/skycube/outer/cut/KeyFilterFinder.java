@@ -25,20 +25,20 @@ import skycube.outer.tree.DuckDbSyntaxService;
  */
 record KeyFilterFinder(DuckDbSyntaxService syntax, Map<String, KeyColumn> keys, Function<JsonNode, String> columnOf) {
     KeyFilter allOf(List<JsonNode> terms) {
-        return new KeyFilter.And(terms.stream().map(this::of).toList());
+        return KeyFilter.allOf(terms.stream().map(this::of).toList());
     }
 
     private KeyFilter of(JsonNode test) {
         return switch (test.path("type").asText()) {
             case "CONJUNCTION_AND" -> allOf(childrenOf(test));
             case "CONJUNCTION_OR" ->
-                new KeyFilter.Or(childrenOf(test).stream().map(this::of).toList());
+                KeyFilter.anyOf(childrenOf(test).stream().map(this::of).toList());
             case "COMPARE_IN" ->
                 in(
                         childrenOf(test).getFirst(),
                         childrenOf(test).stream().skip(1).toList());
             case "COMPARE_EQUAL" ->
-                new KeyFilter.And(List.of(
+                KeyFilter.allOf(List.of(
                         in(test.get("left"), List.of(test.get("right"))),
                         in(test.get("right"), List.of(test.get("left")))));
             case "COMPARE_BETWEEN" ->
@@ -57,7 +57,7 @@ record KeyFilterFinder(DuckDbSyntaxService syntax, Map<String, KeyColumn> keys, 
     }
 
     private KeyFilter atMost(JsonNode lesser, JsonNode greater) {
-        return new KeyFilter.And(List.of(
+        return KeyFilter.allOf(List.of(
                 filter(lesser, List.of(greater), (column, end) -> new KeyFilter.Between(column, null, end.getFirst())),
                 filter(
                         greater,

@@ -45,7 +45,7 @@ record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<Stri
                 .map(read ->
                         new KeyFilterFinder(syntax, keys, node -> ownColumn(node, read.table())).allOf(read.terms()))
                 .toList();
-        return filters.isEmpty() ? KeyFilter.ALL : new KeyFilter.Or(filters);
+        return filters.isEmpty() ? KeyFilter.ALL : KeyFilter.anyOf(filters);
     }
 
     /** Whether the query needs only rows in which that boolean column is true. */

@@ -1,7 +1,6 @@
 package skycube.hub.answers.stored;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,14 +9,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
 import skycube.cube.columns.ColumnBlock;
 import skycube.cube.columns.KeyFilter;
 import skycube.cube.columns.ValueColumn;
 
 /** The rows of an {@link Archive}'s blocks that pass a filter, sorted back into their windows. It is safe for any thread once it is made. */
 public final class ArchivedRows {
+    private static final int SLICES_IN_AN_HOUR = (int) (FinalAnswerStore.HOUR_MILLIS / Span.SLICE_MILLIS);
+
     private final List<ValueColumn[]> blocks = new ArrayList<>();
 
     /** By a window's start, its rows in their order: each one's place in the high half, and where the blocks have it in the low half. */
@@ -58,10 +59,7 @@ public final class ArchivedRows {
 
     private void add(ColumnBlock block, KeyFilter filter) {
         var outputs = new ValueColumn[block.chunks().size() - Archive.FIRST_OUTPUT];
-        int[] passing = IntStream.range(0, block.rows())
-                .filter(row ->
-                        filter.passes(column -> decoded(block, outputs, column).get(row)))
-                .toArray();
+        int[] passing = rowsThatPass(filter, block, outputs);
         if (passing.length == 0) {
             return;
         }
@@ -87,13 +85,35 @@ public final class ArchivedRows {
         return outputs[column];
     }
 
+    /** The rows are sorted by key, so the filter is asked only where one of the columns that it has read changes. */
+    private static int[] rowsThatPass(KeyFilter filter, ColumnBlock block, ValueColumn[] outputs) {
+        var passing = new IntArrayList();
+        boolean passes = false;
+        for (int row = 0; row < block.rows(); row++) {
+            boolean isSame = row > 0;
+            for (int column = 0; column < outputs.length && isSame; column++) {
+                isSame = outputs[column] == null || outputs[column].repeatsAt(row);
+            }
+            int tested = row;
+            passes = isSame
+                    ? passes
+                    : filter.passes(column -> decoded(block, outputs, column).get(tested));
+            if (passes) {
+                passing.add(row);
+            }
+        }
+        return passing.toIntArray();
+    }
+
+    /** The windows end in one hour, so they differ in their starts' slices within an hour. */
     private static int[] placesIn(ColumnBlock block, long[] starts) {
         long[] steps = block.column(Archive.PLACE_COLUMN).numbers();
-        Long2IntMap last = new Long2IntOpenHashMap();
+        int[] last = new int[SLICES_IN_AN_HOUR];
         int[] places = new int[steps.length];
         for (int row = 0; row < steps.length; row++) {
-            places[row] = last.get(starts[row]) + (int) steps[row];
-            last.put(starts[row], places[row]);
+            int window = Math.floorMod(starts[row] / Span.SLICE_MILLIS, SLICES_IN_AN_HOUR);
+            last[window] += (int) steps[row];
+            places[row] = last[window];
         }
         return places;
     }

@@ -144,7 +144,7 @@ public record StoredHistory(
 
         @Override
         public long rowsExpected() {
-            return heading.rows();
+            return (long) (heading.rows() * filter.shareOf(_ -> KeyFilter.Range.UNKNOWN));
         }
 
         @Override
