@@ -111,6 +111,7 @@
 - [A share of everything for each token](decisions/token-shares.md)
 - [A short heading, and many queries on one stream](decisions/short-heading.md)
 - [A site that goes back to an old log](decisions/data-loss.md)
+- [A store for history](decisions/history-store.md)
 - [Alerts that silence cannot resolve](decisions/alerts.md)
 - [An agenda in place of the sweep](decisions/agenda.md)
 - [An alert's wait is a run of windows](decisions/alert-runs.md)
