@@ -24,6 +24,7 @@ final class GroupHistory {
     private final int[] rows = new int[3];
     private final GroupKeyBuilder key = new GroupKeyBuilder();
     private boolean hasKey;
+    private int gatheredNumber = NONE;
 
     /** The next entry that {@link #addBackTo} will read, and its table. */
     private int nextTable;
@@ -44,12 +45,14 @@ final class GroupHistory {
         rows[LATER] = tables[LATER].groups().size() == 0 ? NONE : middle().laterRow(row);
         rows[EARLIER] = tables[EARLIER].groups().size() == 0 ? NONE : middle().earlierRow(row);
         hasKey = false;
+        gatheredNumber = NONE;
     }
 
     /** Points at the group with that key, and returns whether any of the tables has it. */
     boolean moveTo(byte[] name) {
         key.clear().encoded(name, 0, name.length);
         hasKey = true;
+        gatheredNumber = NONE;
         Arrays.setAll(rows, at -> rowIn(tables[at].groups().keys()));
         return rows[LATER] != NONE || rows[MIDDLE] != NONE || rows[EARLIER] != NONE;
     }
@@ -79,8 +82,16 @@ final class GroupHistory {
         return key;
     }
 
+    /** The group's number among the {@linkplain UnmergedLots#gathered gathered} ones, or {@link SlideTable#NONE} if no window here has released it. */
+    int numberIfReleased(NumberedKeySet gathered) {
+        if (gatheredNumber == NONE && isReleased()) {
+            gatheredNumber = rowIn(gathered);
+        }
+        return gatheredNumber;
+    }
+
     /** The group's row in those keys, or {@link SlideTable#NONE}. */
-    int rowIn(NumberedKeySet keys) {
+    private int rowIn(NumberedKeySet keys) {
         return keys.size() == 0 ? NONE : keys.find(key().bytes(), 0, key.length());
     }
 

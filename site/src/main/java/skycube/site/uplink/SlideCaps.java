@@ -18,7 +18,7 @@ final class SlideCaps {
      * A group leaves at this part of a threshold. The rest is room for the {@link UnmergedLots}, or lets a hub lower the threshold
      * without a review of all groups.
      */
-    private static final double EARLY_PART = 0.5;
+    private static final double EARLY_PART = 0.625;
 
     /** A group with histograms costs far more in each window that has released it. */
     private static final double EARLY_PART_WITH_HISTOGRAMS = 0.875;

@@ -163,8 +163,14 @@ final class UnmergedLots {
         return gathered.find(key, 0, length) != NumberedKeySet.ABSENT;
     }
 
-    void markGathered(byte[] key, int length) {
-        gathered.add(key, 0, length);
+    /** Returns the group's number among the {@link #gathered}. */
+    int markGathered(byte[] key, int length) {
+        return gathered.add(key, 0, length);
+    }
+
+    /** For reading. Every group that a window has released is among them. */
+    NumberedKeySet gathered() {
+        return gathered;
     }
 
     /** Drops the lots that no window needs. */
@@ -172,9 +178,15 @@ final class UnmergedLots {
         lots.removeIf(lot -> !isNeeded.test(lot.slide));
     }
 
-    /** Later lots may have any group again, except those. */
-    void retainGathered(Stream<NumberedKeySet> released) {
+    /** Forgets the gathered groups that are in none of those sets, and changes the sets to the new numbers of the others. */
+    void retainGathered(Stream<BitSet> released) {
+        NumberedKeySet before = gathered;
         gathered = new NumberedKeySet();
-        released.forEach(keys -> IntStream.range(0, keys.size()).forEach(row -> gathered.add(keys, row)));
+        released.forEach(numbers -> {
+            int[] next =
+                    numbers.stream().map(number -> gathered.add(before, number)).toArray();
+            numbers.clear();
+            IntStream.of(next).forEach(numbers::set);
+        });
     }
 }

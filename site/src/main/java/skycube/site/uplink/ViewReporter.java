@@ -267,7 +267,7 @@ final class ViewReporter {
         if (isSilent) {
             return;
         }
-        long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
+        long bytes = report(blocks, List.of(), maxCells, true, refreshPrice, draft, now);
         cadence.onWork(timer.frameMillis() - millisBefore);
         wantedBytes = bytes
                 + windows.outboxes().all().stream()
@@ -314,7 +314,7 @@ final class ViewReporter {
     long topUp(List<WindowOutbox> chosen, long maxBytes, FrameDraft draft, Now now) {
         // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
         int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), SizeEstimator.newCellsWithin(draft.riskedBytes()));
-        return report(new ArrayList<>(), chosen, maxCells, () -> true, topUpPrice, draft, now);
+        return report(new ArrayList<>(), chosen, maxCells, false, topUpPrice, draft, now);
     }
 
     /** What the open windows of a view on demand have gained waits in their outboxes, for a seal or a reader. */
@@ -341,7 +341,7 @@ final class ViewReporter {
             List<Block> blocks,
             List<WindowOutbox> chosen,
             int maxCells,
-            BooleanSupplier hasTime,
+            boolean isInRound,
             SizeEstimator price,
             FrameDraft draft,
             Now now) {
@@ -358,7 +358,8 @@ final class ViewReporter {
         }
         hasReportedSeries = !series.isEmpty();
         named.forEach(WindowOutbox::passWishesToSlides);
-        windows.outboxes().catchUp(draft.timer().beginTurnOfView());
+        WorkTimer timer = draft.timer();
+        windows.outboxes().catchUp(timer.beginTurnOfView(isInRound));
         var statuses = new ArrayList<Status>();
         for (WindowOutbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(WindowOutbox::withheldGroups))
@@ -366,7 +367,7 @@ final class ViewReporter {
             long left = Math.min(
                     maxCells - SizeEstimator.cellsIn(blocks), draft.timer().cellsInFrame());
             int share = (int) Math.max(WindowOutbox.FEW_GROUPS, left / (named.size() - statuses.size()));
-            statuses.add(outbox.drain(share, hasTime.getAsBoolean(), draft.number(), blocks, now));
+            statuses.add(outbox.drain(share, !isInRound || timer.hasRoundTime(), draft.number(), blocks, now));
         }
         statuses.sort(Comparator.comparing(Status::window));
         int bytes = draft.add(new Report(idOnLink, shape, position, series, cadence.isSlowed(), blocks, statuses));

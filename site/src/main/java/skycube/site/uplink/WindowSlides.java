@@ -2,6 +2,7 @@ package skycube.site.uplink;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,9 @@ final class WindowSlides {
     private final long firstSlide;
     private final long endSlide;
     private final ObjIntConsumer<IndexedPartial> releaser;
-    private final NumberedKeySet released = new NumberedKeySet();
+    /** By their numbers among the {@linkplain UnmergedLots#gathered gathered} groups. */
+    private final BitSet released = new BitSet();
+
     private final SlideCaps caps;
     private Review review = Review.NONE;
 
@@ -95,7 +98,7 @@ final class WindowSlides {
     }
 
     long memoryBytes() {
-        return released.memoryBytes();
+        return released.size() / Byte.SIZE;
     }
 
     /** Whether some of its totals have yet to be merged. No group can be released meanwhile. */
@@ -140,8 +143,7 @@ final class WindowSlides {
         return caps.capLike(threshold).filter(_ -> slides.unmerged().capsOf(this)[caps.plainMeasureOf(threshold)] == 0);
     }
 
-    /** For reading. */
-    NumberedKeySet released() {
+    BitSet released() {
         return released;
     }
 
@@ -149,7 +151,7 @@ final class WindowSlides {
     Optional<UnmergedLots.Lot> takeRowsToMerge() {
         UnmergedLots unmerged = slides.unmerged();
         for (SlideCaps.Room room :
-                areLotsUnchecked ? caps.roomForUnmergedLots(released.size()) : List.<SlideCaps.Room>of()) {
+                areLotsUnchecked ? caps.roomForUnmergedLots(released.cardinality()) : List.<SlideCaps.Room>of()) {
             if (isSealed && unmerged.rowsAbove(this, room.measure(), room.amount()) > MOST_ROWS_MERGED_WHEN_SEALED) {
                 releasesLeft = -1;
                 break;
@@ -222,14 +224,14 @@ final class WindowSlides {
 
     /** That row has been merged into one of its slides. */
     void passOnIfReleased(GroupHistory group, IndexedPartial table, int row) {
-        if (group.rowIn(released) != NumberedKeySet.ABSENT) {
+        if (hasReleased(group)) {
             handOver(table, row);
         }
     }
 
     /** Releases a group that has those sums in this window, or else sees to it that the caps hold for it. */
     void consider(GroupHistory group, GroupSums sums) {
-        if (sums.of(0) == 0 || !caps.areExceededBy(sums) || hasReleased(group)) {
+        if (sums.of(0) == 0 || hasReleased(group) || !caps.areExceededBy(sums)) {
             return;
         }
         UnmergedLots unmerged = slides.unmerged();
@@ -304,16 +306,20 @@ final class WindowSlides {
     }
 
     private boolean hasReleased(GroupKey name) {
-        return released.find(name.bytes()) != NumberedKeySet.ABSENT;
+        return hasReleased(slides.unmerged().gathered().find(name.bytes()));
     }
 
     private boolean hasReleased(GroupHistory group) {
-        return group.isReleased() && group.rowIn(released) != NumberedKeySet.ABSENT;
+        return hasReleased(group.numberIfReleased(slides.unmerged().gathered()));
+    }
+
+    private boolean hasReleased(int number) {
+        return number != NumberedKeySet.ABSENT && released.get(number);
     }
 
     private void release(GroupHistory group) {
-        released.add(group.key().bytes(), 0, group.key().length());
-        slides.unmerged().markGathered(group.key().bytes(), group.key().length());
+        released.set(
+                slides.unmerged().markGathered(group.key().bytes(), group.key().length()));
         group.markReleased();
         handOver(new IndexedPartial(group.totalsIn(firstSlide, endSlide, shape), shape), 0);
     }

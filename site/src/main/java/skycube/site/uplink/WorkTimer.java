@@ -109,9 +109,9 @@ final class WorkTimer {
     }
 
     /** Begins one view's turn at work that can be taken up again, and tells whether there is time left for it. */
-    BooleanSupplier beginTurnOfView() {
+    BooleanSupplier beginTurnOfView(boolean isInRound) {
         long end = clock.getAsLong() + FRAME_MILLIS;
-        return () -> clock.getAsLong() < end;
+        return () -> clock.getAsLong() < end && (!isInRound || hasMergeTime());
     }
 
     /** New names take several times as long as known ones, so a slow report is believed at once, and forgotten slowly. */

@@ -95,7 +95,7 @@ final class SharedSlidesTest {
     private long length;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("sliding.seeds", 3));
+        return LongStream.rangeClosed(1, 3);
     }
 
     @ParameterizedTest(name = "seed {0}")
