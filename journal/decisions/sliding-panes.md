@@ -51,7 +51,7 @@ A pane would have to send all that passes a sixtieth of the rule's threshold, so
 | a domain's count of 5xx | 5 | 11 |
 | a domain's error rate | 8 | 29, with one site in place of two |
 
-The second takes a hub under 0.01 cores for that site. It takes the site roughly 0.1, since each of its 60 outboxes merges every increment. That is the part which could still be shared.
+The second takes a hub under 0.01 cores for that site. It takes the site roughly 0.1, since each of its 60 outboxes merges every increment. That part is now [shared](shared-slides.md).
 
 ## What is left
 
