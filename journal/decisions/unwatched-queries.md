@@ -52,6 +52,8 @@ The wait is a `PublishDelay` and not a `Hold`. A hold drops the evaluation, so a
 - **Holding back a window's first seconds, by itself.** The hub saw that the site withheld something, and had it watch all 3,000 groups, which undid the gain.
   Not evaluating such a window mended that for one site, but with three another site's report began the evaluation.
 - **Releasing whatever was delayed at the deadline.** If the replies completed the window, its final waited for a claim, and the reader got the answer from before the
-  replies, with healthy sites as missing. `simulate --visits --bundles` found that at seed 6. Such a claim now counts as overdue at once, so the exact answer is shown.
+  replies, with healthy sites as missing. Such a claim now counts as overdue at once, so the exact answer is shown.
+- **Taking every slowed window for a site that has not replied.** A window that a site has stopped following is slowed too. `simulate --visits --bundles` found that at seed 6.
+  We first blamed the claim above, which was a real fault but not this one.
 - **Waking part of a listing.** A first reader is promised an exact answer, and with `limit` or a search it still gets `row_count` and the order. So a reader of one row wakes all
   rows. A query for that one domain has a view of its own, and wakes nothing else.

@@ -193,6 +193,15 @@ class UnwatchedQueriesTest {
         assertSeedsPass(2, seed -> SlidingQueryScenarios.in(Scenario.of(seed)));
     }
 
+    /** In this seed, a site that is short of memory stops following a window just before its first reader comes. */
+    @Slow
+    @Test
+    void aSiteThatHasRepliedIsNotMissingFromAWindowThatItNoLongerFollows() {
+        assertThat(Simulation.run(ReaderVisits.in(BundleScenarios.in(Scenario.of(6))))
+                        .report())
+                .isEmpty();
+    }
+
     private static void assertSeedsPass(int seeds, LongFunction<Scenario> draw) {
         assertThat(LongStream.rangeClosed(1, seeds)
                         .parallel()

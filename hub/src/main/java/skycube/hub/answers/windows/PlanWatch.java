@@ -72,7 +72,7 @@ public final class PlanWatch {
                 && plan.queries().stream().anyMatch(query -> !query.definition().bounded());
         return sites.contributions().stream()
                 .filter(site -> !sites.unreachable().contains(site.site()))
-                .anyMatch(site -> hasNotReplied(site) || (isOwedAllGroups && site.withholds()));
+                .anyMatch(site -> hasNotReplied(site, sites) || (isOwedAllGroups && site.withholds()));
     }
 
     /** If the plan is on demand, its answer names each site that has not replied as missing, without waiting for the 15 s to pass. */
@@ -81,14 +81,18 @@ public final class PlanWatch {
             return result;
         }
         Set<String> silent = sites.contributions().stream()
-                .filter(this::hasNotReplied)
+                .filter(site -> hasNotReplied(site, sites))
                 .map(SiteContribution::site)
                 .collect(Collectors.toSet());
         return result.withFreshness(result.freshness().withOverdue(silent));
     }
 
-    private boolean hasNotReplied(SiteContribution site) {
-        return !site.isComplete() && site.slowed() && site.cutAt() < wokeAt;
+    /** A window that the site no longer follows counts as slowed too, but no reply would speak of it. */
+    private boolean hasNotReplied(SiteContribution site, WindowSites sites) {
+        return !site.isComplete()
+                && site.slowed()
+                && site.cutAt() < wokeAt
+                && !sites.open().mustBeAsked(site.site());
     }
 
     private boolean isOnDemand() {
