@@ -237,7 +237,7 @@ class OuterSqlTest {
                         .body()
                         .get("keep")
                         .asText())
-                .isEqualTo("400d");
+                .isEqualTo(400 * 24 + "h");
     }
 
     /** The question leaves its span to WHERE. */

@@ -47,8 +47,15 @@ final class ArchivingTask {
         return windows.isEmpty();
     }
 
-    /** @throws ExpiredFinalException if a window has been deleted meanwhile */
     void step() {
+        try {
+            archiveNext();
+        } catch (ExpiredFinalException _) {
+            windows.clear(); // Finals are being deleted. Those that stay are merely slower to read.
+        }
+    }
+
+    private void archiveNext() {
         ArchiveDraft draft = finals.newDraft(
                 plan.outputs().size(),
                 IntStream.range(0, plan.outputs().size())

@@ -32,7 +32,8 @@ public final class DerivedArchiveWriter {
      * @param rows the answer's values, a portion at a time
      */
     public void add(Answer answer, Supplier<Iterator<List<@Nullable Object[]>>> rows) {
-        byte[] heading = FinalStorageFormat.beginHeading(answer.rows().count(), 0, answer.sites())
+        byte[] heading = FinalStorageFormat.beginHeading(
+                        answer.rows().count(), 0, DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
                 .toArray();
         if (!draft.offer(answer.window(), heading, rows.get())) {
             flush();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+import skycube.cube.Span;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 import skycube.hub.model.WorkerPool;
@@ -81,9 +82,7 @@ public final class FinalsArchiver {
         finals.expiry().beginArchiving(hour);
         var pass = new Pass(hour, plans.get().iterator());
         workers.inSteps(pass::step, () -> false, this::end, (failure, _) -> {
-            if (!(failure instanceof ExpiredFinalException)) {
-                LOG.error("Some finals could not be archived. They stay as they are, and are slower to read", failure);
-            }
+            LOG.error("Some finals could not be archived. They stay as they are, and are slower to read", failure);
             end(hour);
         });
     }
@@ -114,7 +113,12 @@ public final class FinalsArchiver {
 
         Optional<Long> step() {
             if (task != null && !task.isDone()) {
-                task.step();
+                // A plan that fails keeps its single finals, and holds up no other.
+                if (!workers.succeeds(
+                        new Span(hour * FinalAnswerStore.HOUR_MILLIS, (hour + 1) * FinalAnswerStore.HOUR_MILLIS),
+                        task::step)) {
+                    task = null;
+                }
             } else if (left.hasNext()) {
                 task = new ArchivingTask(store, finals, left.next(), hour);
             } else {

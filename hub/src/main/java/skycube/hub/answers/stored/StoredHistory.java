@@ -227,7 +227,8 @@ public record StoredHistory(
             byte[] heading = isWhole
                     ? finals.expand(archive, archive.summary())
                     : FinalStorageFormat.summaryOf(windows.stream()
-                            .map(window -> answerOf(window).sites())
+                            .map(this::answerOf)
+                            .map(answer -> DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
                             .reduce(List.of(), Answer.Coverage::sum));
             List<String> leftOut = windows.stream()
                     .flatMap(window -> writtenOff.apply(window).stream())

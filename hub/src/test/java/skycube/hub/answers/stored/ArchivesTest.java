@@ -1,7 +1,6 @@
 package skycube.hub.answers.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -50,6 +49,7 @@ final class ArchivesTest {
     private final Map<Span, List<List<Object>>> truth = new TreeMap<>();
     private final Deque<Runnable> work = new ArrayDeque<>();
     private final WorkerPool workers = new WorkerPool(work::add);
+    private List<Plan> plans = List.of(PLAN);
     private FinalAnswerStore finals = open(store, LAST_RELEASE);
 
     @ParameterizedTest
@@ -81,7 +81,7 @@ final class ArchivesTest {
     @Test
     void nothingNewIsWrittenUntilTheFleetHasConfirmedTheFormat() {
         put(0, new Random(1));
-        new FinalsArchiver(store, finals, workers, CAPACITY, () -> List.of(PLAN)).poll(9 * HOUR);
+        new FinalsArchiver(store, finals, workers, CAPACITY, () -> plans).poll(9 * HOUR);
 
         assertThat(work).isEmpty();
         assertThat(store.get(FinalKeys.part(PLAN.fingerprint(), window(0), 0)))
@@ -141,8 +141,30 @@ final class ArchivesTest {
         var task = new ArchivingTask(store, finals, PLAN, 0);
         finals.deleteEndingAfter(0);
 
-        assertThatThrownBy(task::step).isInstanceOf(ExpiredFinalException.class);
+        task.step();
+
+        assertThat(task.isDone()).isTrue();
         assertThat(finals.has(PLAN.fingerprint(), window(0))).isFalse();
+    }
+
+    @Test
+    void aPlanWhoseFinalCannotBeReadIsReportedAndHoldsUpNoOther() {
+        Plan broken = PLAN.withMark(1);
+        finals.putPart(broken.fingerprint(), window(0), 1, new byte[] {42});
+        finals.putLastingHeading(
+                broken.fingerprint(),
+                window(0),
+                FinalStorageFormat.beginHeading(1, 1, List.of()).toArray());
+        put(0, new Random(8));
+        var failures = new ArrayList<Span>();
+        workers.onWindowFailure((hour, _) -> failures.add(hour));
+        plans = List.of(broken, PLAN);
+
+        archiveAll();
+
+        assertThat(failures).hasSize(1);
+        assertThat(finals.part(broken.fingerprint(), window(0), 1)).containsExactly(42);
+        assertThat(finals.archives().with(PLAN.fingerprint(), window(0))).isPresent();
     }
 
     @Test
@@ -182,7 +204,7 @@ final class ArchivesTest {
     /** Starts again, as a hub would, and returns the work that is waiting. */
     private Deque<Runnable> beginArchiving() {
         finals = open(store, CONFIRMED);
-        new FinalsArchiver(store, finals, workers, CAPACITY, () -> List.of(PLAN)).poll(9 * HOUR);
+        new FinalsArchiver(store, finals, workers, CAPACITY, () -> plans).poll(9 * HOUR);
         return work;
     }
 
@@ -202,7 +224,8 @@ final class ArchivesTest {
 
     private static List<Coverage> sites(int count, long through) {
         return IntStream.range(0, count)
-                .mapToObj(site -> new Coverage("s" + site, through + site, true, 1, Set.of(), false, site == 1 ? 1 : 0))
+                .mapToObj(site ->
+                        new Coverage("s" + site, 1 + through + site, true, 1, Set.of(), false, site == 1 ? 1 : 0))
                 .toList();
     }
 
