@@ -57,6 +57,9 @@ a hub, switched bundles off for the comparison, gave the first 1,000 of the 10,0
 
 The trials that ended had no violations.
 
+**The hub's CPU is not measured.** One run each of `bench --light --sites 20 --queries 3000`, on two cores, was starved with and without bundles: 0.54 and 0.55 cores,
+with the main thread waiting for a core two thirds of the time, and both over the 15 s. It shows only that light sites and twins work with bundles, and its audit found no wrong answer.
+
 **A wrong guess.** A site hashes each demand's view at every change of the catalog. With 256 constants in each member's demand, that was a third of a
 trial under ten changes a second. A list now hashes by its ends.
 
@@ -65,7 +68,7 @@ trial under ten changes a second. A list now hashes by its ends.
 ## What the simulator found
 
 `simulate --bundles` adds one or two families to any scenario. Its members come and go in waves, and a flood's victim is among them.
-About 170 seeds were run, alone and with `--operators`, `--absences`, `--visits` and `--leases`.
+About 150 seeds were run, alone and with `--operators`, `--absences`, `--visits` and `--leases`.
 
 - **Operated seed 200008 regressed.** A hub was removed, the other deleted its bundles, and it was added again. Its waiting windows went back to the little that the
   members' own views had. A removed hub's bundles now stay in the catalog, where sites ignore them. They go when a hub of that name comes with a new disk.
