@@ -68,7 +68,7 @@ trial under ten changes a second. A list now hashes by its ends.
 ## What the simulator found
 
 `simulate --bundles` adds one or two families to any scenario. Its members come and go in waves, and a flood's victim is among them.
-About 150 seeds were run, alone and with `--operators`, `--absences`, `--visits` and `--leases`.
+About 140 seeds were run, alone and with `--operators`, `--absences`, `--visits` and `--leases`.
 
 - **Operated seed 200008 regressed.** A hub was removed, the other deleted its bundles, and it was added again. Its waiting windows went back to the little that the
   members' own views had. A removed hub's bundles now stay in the catalog, where sites ignore them. They go when a hub of that name comes with a new disk.
