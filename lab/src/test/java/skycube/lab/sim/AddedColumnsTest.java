@@ -24,6 +24,7 @@ import skycube.cube.SchemaGrowth;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
+import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
@@ -110,7 +111,7 @@ class AddedColumnsTest {
     }
 
     @Test
-    void aQueryThatEmptiedHubsTookByTheirFilesIsCompiledAgainWhenTheFleetComes() {
+    void aQueryIsNotTakenByTheFilesOfEmptiedHubsButByTheFleetWhenThatComes() {
         var _ = add(EAST, "a", Type.TEXT);
         hubs.run(10);
         for (int hub : List.of(EAST, WEST)) {
@@ -119,8 +120,11 @@ class AddedColumnsTest {
             hubs.restartOn(hub, new SimulatedHubStore());
         }
         hubs.awaitServing(EAST);
-        hubs.put(EAST, "nulls", "SELECT count(*) - count(*) FILTER (WHERE a IS NULL) AS known FROM requests");
+        String sql = "SELECT count(*) - count(*) FILTER (WHERE a IS NULL) AS known FROM requests";
+        assertThat(hubs.put(EAST, "nulls", sql)).isInstanceOf(RegistrationResult.Unconfirmed.class);
         List.of(EAST, WEST).forEach(hubs::reconnect);
+        hubs.run(15);
+        assertThat(hubs.put(EAST, "nulls", sql)).isInstanceOf(RegistrationResult.Registered.class);
         hubs.runUntil(150);
 
         Answer answer = hubs.answer(EAST, "nulls", 120);
