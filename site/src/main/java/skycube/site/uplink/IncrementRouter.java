@@ -3,6 +3,8 @@ package skycube.site.uplink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +34,11 @@ final class IncrementRouter {
     private static final int LONG_KEY_BYTES = 256;
     private static final long MAX_SHARED_EXCESS_BYTES = 16 << 20;
 
-    private record Slice(long start, List<SharedTotalsDelta> increments, List<WindowOutbox> windows) {}
+    private record Slice(long start, List<SharedTotalsDelta> increments, List<WindowOutbox> windows) {
+        long groups() {
+            return increments.stream().mapToLong(one -> one.groups().size()).sum();
+        }
+    }
 
     private final ViewShape shape;
     private final WindowSeriesTracker follower;
@@ -106,14 +112,17 @@ final class IncrementRouter {
     /** The groups that those windows keep current cross once for them all. The others wait in their slides. */
     private void handOutByGroup(SharedSlides slides, Set<WindowOutbox> windows) {
         Set<GroupKey> names = currentGroups(windows);
+        // Groups without new records are named only with the largest slice, or a hub would go through them for each.
+        Slice largest = Collections.max(slices, Comparator.comparingLong(Slice::groups));
         for (Slice slice : slices) {
             List<WindowOutbox> own =
                     slice.windows.stream().filter(windows::contains).toList();
             for (SharedTotalsDelta increment : own.isEmpty() ? List.<SharedTotalsDelta>of() : slice.increments) {
                 own.forEach(outbox -> outbox.countInSlides(increment));
                 BitSet withheld = increment.groups().allRows();
-                if (!names.isEmpty()) {
-                    send(slice, takeOut(names, increment.table(), withheld), own);
+                PartialTotals taken = takeOut(names, slice.start == largest.start, increment.table(), withheld);
+                if (taken.size() > 0) {
+                    send(slice, taken, own);
                 }
                 slides.add(slice.start, increment.table(), withheld);
             }
@@ -121,7 +130,9 @@ final class IncrementRouter {
         List<GroupKey> unnamed = windows.iterator().next().watched().stream()
                 .filter(name -> !names.contains(name))
                 .toList();
-        windows.forEach(outbox -> outbox.wanted().nameOnly(unnamed));
+        largest.windows.stream()
+                .filter(windows::contains)
+                .forEach(outbox -> outbox.wanted().nameOnly(unnamed));
     }
 
     /** Returns the groups that all those windows want and none of them withholds, as many as there is room for. */
@@ -158,16 +169,16 @@ final class IncrementRouter {
         return 1 + cells;
     }
 
-    /** Returns those groups, with what the increment has of them, and clears their rows in the set. */
-    private PartialTotals takeOut(Collection<GroupKey> names, IndexedPartial increment, BitSet rows) {
+    /** Returns what the increment has of those groups, and clears their rows in the set. */
+    private PartialTotals takeOut(Collection<GroupKey> names, boolean namesAll, IndexedPartial increment, BitSet rows) {
         PartialTotals taken = PartialTotals.empty(shape);
         for (GroupKey name : names) {
             int row = increment.groups().keys().find(name.bytes());
-            if (row == NumberedKeySet.ABSENT) {
-                taken.groups().row(name.bytes(), 0, name.bytes().length);
-            } else {
+            if (row != NumberedKeySet.ABSENT) {
                 increment.copy(row, taken);
                 rows.clear(row);
+            } else if (namesAll) {
+                taken.groups().row(name.bytes(), 0, name.bytes().length);
             }
         }
         return taken;
