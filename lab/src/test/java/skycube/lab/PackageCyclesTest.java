@@ -1,5 +1,6 @@
 package skycube.lab;
 
+import skycube.testing.Slow;
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class PackageCyclesTest {
     /** The few classes that close a cycle are frozen here. The list may only shrink. */
     @Test
+    @Slow
     void packagesFormNoCycle() {
         slices().matching("skycube.(**)")
                 .should()
@@ -21,6 +23,7 @@ class PackageCyclesTest {
     }
 
     @Test
+    @Slow
     void aHubsAnswersSeeNoConnectionOrFrame() {
         noClasses()
                 .that()

@@ -111,6 +111,7 @@ class AgainstDuckDbTest {
                 "rank() OVER (ORDER BY n DESC, domain)",
                 "n / (SELECT count(*) FROM requests)"
             })
+    @Slow
     void theOrderOfASubqueryHoldsInTheQueryAroundIt(String value) throws Exception {
         var oracle = new Oracle(300, 1);
         for (String total : List.of("count(*)", "count(DISTINCT latency_us)")) {
@@ -129,6 +130,7 @@ class AgainstDuckDbTest {
                 "%s UNION ALL SELECT 'all', count(*) FROM requests LIMIT 2",
                 "SELECT DISTINCT ON (domain LIKE '%%com') domain FROM %s"
             })
+    @Slow
     void itAlsoHoldsInAUnionAllAndUnderDistinctOn(String around) throws Exception {
         String sql =
                 around.formatted("(SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 9)");
@@ -149,6 +151,7 @@ class AgainstDuckDbTest {
     }
 
     @Test
+    @Slow
     void anExpressionThatFailsOnARecordIsNullForIt() throws Exception {
         var oracle = new Oracle(300, 1);
         for (String sql : List.of(

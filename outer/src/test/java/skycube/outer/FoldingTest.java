@@ -1,5 +1,6 @@
 package skycube.outer;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,7 @@ class FoldingTest {
                 "SELECT domain, sum(n), max(worst) FROM (SELECT domain, path, count(*) AS n, max(latency_us) AS worst FROM requests GROUP BY ALL) WHERE path <> '/' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
                 "SELECT domain, sum(greatest(bytes, 1024)), sum(least(100, latency_us)) FROM requests GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
             })
+    @Slow
     void aTopListInAnotherSpellingIsPrunedAndKeepsItsMeaning(String sql) throws Exception {
         CutQuery cut = Oracle.cut(sql);
 

@@ -1,5 +1,6 @@
 package skycube.outer;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -58,6 +59,7 @@ class RuleTraitsTest {
         false | bool_or(status = 500)
         false | count(*) > (SELECT max(price) FROM owners)
         """)
+    @Slow
     void aConditionIsAnUpperLimitOrNotWhateverOtherColumnsTheRuleHas(boolean isUpperLimit, String having)
             throws Exception {
         for (String column : List.of("count(*)", "printf('%d', count(*))")) {
@@ -136,6 +138,7 @@ class RuleTraitsTest {
                 "SELECT COLUMNS(*)::VARCHAR FROM " + HITS,
                 "SELECT count(*) FROM requests UNION ALL SELECT sum(bytes) FROM requests"
             })
+    @Slow
     void theseRulesLeaveOutWhatTellsTheirRowsApart(String sql) throws Exception {
         assertThat(Oracle.standingCut(sql).membership().hidesGroup()).isTrue();
     }

@@ -1,5 +1,6 @@
 package skycube.outer;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.outer.RuleTraitsTest.hasUpperLimit;
 
@@ -175,6 +176,7 @@ class RulesOnExtremesTest {
 
     /** {@code -Dextremes.rules=5000} tries more. */
     @Test
+    @Slow
     void inDuckDbNoFurtherRecordEndsARandomRuleThatIsJudgedAtOnce() throws Exception {
         int count = Integer.getInteger("extremes.rules", 250);
         var judgedAtOnce = new ArrayList<String>();

@@ -88,6 +88,7 @@ class SureRowsTest {
 
     @ParameterizedTest
     @MethodSource("queries")
+    @Slow
     void aRowThatPassesByFarIsSureAndKeepsItsLowerBound(String sql) throws Exception {
         var oracle = new Oracle(300, 1);
         oracle.sites.blur = new SplittableRandom(1);
@@ -157,6 +158,7 @@ class SureRowsTest {
 
     @ParameterizedTest
     @MethodSource("queriesOnAbsence")
+    @Slow
     void aCountKeepsItsLowerBoundUnderAnyJoin(String sql) throws Exception {
         var counts = new ArrayList<Row.Value>();
         for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
@@ -175,6 +177,7 @@ class SureRowsTest {
 
     @Test
     @KnownBug(value = "bounds are not carried through a correlated subquery", failsWith = "not to be empty")
+    @Slow
     void soIsOneThatACorrelatedSubqueryTests() throws Exception {
         aRowThatPassesByFarIsSureAndKeepsItsLowerBound("""
                 WITH g AS (SELECT domain, count(*) AS n FROM requests GROUP BY 1)

@@ -1,5 +1,6 @@
 package skycube.postgres;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +49,7 @@ class DialectTest {
     }
 
     @Test
+    @Slow
     void eachRecordedStatementGetsTheValueThatPostgresGaveUnlessItIsMarkedAsRefused() throws Exception {
         var wrong = new ArrayList<String>();
         try (var connection = port.connect("")) {
@@ -162,6 +164,7 @@ class DialectTest {
     }
 
     @Test
+    @Slow
     void aDamagedStatementIsTranslatedOrRefused() throws IOException {
         var random = new SplittableRandom(1);
         List<List<Token>> statements = recorded().stream()

@@ -1,5 +1,6 @@
 package skycube.postgres;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.postgres.RawClient.message;
@@ -40,6 +41,7 @@ class FuzzTest {
     private final SplittableRandom random = new SplittableRandom(Integer.getInteger("seed", 1));
 
     @Test
+    @Slow
     void noConversationMakesTheServerFail() throws IOException {
         try (var port = new Port(new EchoDatabase(), Port.ROOMY)) {
             var replies = new StringBuilder();

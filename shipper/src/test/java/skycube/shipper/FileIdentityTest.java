@@ -1,5 +1,6 @@
 package skycube.shipper;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -57,6 +58,7 @@ class FileIdentityTest extends ShippingFixture {
 
     @ParameterizedTest
     @EnumSource(Compression.class)
+    @Slow
     void aFileThatIsCompressedWhileTheShipperIsDownIsReadOnFromWhereItWas(Compression format) throws Exception {
         writeBytes(log, format.stepBytes() * 5 / 2);
         ship();

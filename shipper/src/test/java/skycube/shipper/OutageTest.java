@@ -1,5 +1,6 @@
 package skycube.shipper;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -123,6 +124,7 @@ class OutageTest extends ShippingFixture {
     }
 
     @Test
+    @Slow
     void withoutRoomForABacklogNoDeletedFileIsGivenUp() throws Exception {
         limits = readingAhead(0);
         Path next = home.resolve("next");

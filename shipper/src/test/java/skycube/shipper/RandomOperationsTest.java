@@ -92,6 +92,7 @@ class RandomOperationsTest {
     /** The lines of such starts pass through the state's rejected lines. The last start has the right format again. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @Slow
     void soIsEachThoughSomeStartsHaveAWrongFormat(long seed) throws IOException {
         mayHaveWrongFormat = true;
         everyLineThatCanStillBeReadIsSavedOnce(seed);

@@ -1,5 +1,6 @@
 package skycube.shipper;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -46,6 +47,7 @@ class ShipperTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @Slow
     void everyLineIsSavedOnceThroughRotationsAndCrashes(long seed) throws Exception {
         var random = new SplittableRandom(seed);
         site.crashes = () -> random.nextInt(5) == 0;

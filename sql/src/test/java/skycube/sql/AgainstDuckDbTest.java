@@ -48,6 +48,7 @@ class AgainstDuckDbTest {
     }
 
     @Test
+    @Slow
     void aPercentileHasDuckDbsRankInBothDirections() throws SQLException {
         try (var duck = new Duck()) {
             for (String fraction : List.of(
@@ -69,6 +70,7 @@ class AgainstDuckDbTest {
     }
 
     @Test
+    @Slow
     void aContinuousPercentileHasDuckDbsLastBit() throws SQLException {
         var random = new SplittableRandom(1);
         try (var duck = new Duck()) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.cube.View;
+import skycube.testing.Slow;
 
 class ConditionBudgetTest {
     private final List<View> taken = new ArrayList<>();
@@ -30,6 +31,7 @@ class ConditionBudgetTest {
     }
 
     @Test
+    @Slow
     void aPatternCountsOnceAndOnlyForTheRecordsThatReachIt() {
         assertThat(countTaken(600, n -> "bytes > " + n + " AND path LIKE '%bot%'"))
                 .isEqualTo(600);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Schema;
+import skycube.testing.Slow;
 
 /** A plain build replays the seeds and past findings. {@code JAZZER_FUZZ=1} searches for new ones. */
 class FrontEndFuzzTest {
@@ -21,6 +22,7 @@ class FrontEndFuzzTest {
 
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "10m")
+    @Slow
     void anyTextIsRefusedWithAPlaceOrMakesAPlanThatRuns(byte[] text) {
         Plan plan;
         try {

@@ -20,6 +20,7 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.LargeSumConverter;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.testing.Slow;
 
 /** Sums beyond 2^63 and means, against DuckDB to the last bit. One record of up to 2^62 stands for millions. */
 @EnabledOnOs(architectures = {"amd64", "x86_64"})
@@ -42,6 +43,7 @@ final class LargeSumBoundsTest {
                 "count(*) FROM requests GROUP BY domain HAVING sum(bytes) > 147573952589676412929 ORDER BY domain",
                 "count(*) FROM requests GROUP BY domain HAVING sum(bytes) = 147573952589676412930 ORDER BY domain",
             })
+    @Slow
     void rowsAreDuckDbs(String rest) throws SQLException {
         String sql = "SELECT domain, " + rest;
         Plan plan = Plan.compile(Schema.CDN, sql);
@@ -64,6 +66,7 @@ final class LargeSumBoundsTest {
     /** Dividing doubles gets about one in 2,000 wrong even where they hold the sum exactly. */
     @ParameterizedTest(name = "values below 2^{0}")
     @ValueSource(ints = {20, 44, 62})
+    @Slow
     void aMeanHasDuckDbsLastBit(int bits) throws SQLException {
         try (var duck = new Duck()) {
             List<List<Object>> rows = duck.rows(

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Schema;
+import skycube.testing.Slow;
 
 /** {@link AgainstDuckDbTest} holds results to the truth, and this holds their copies to them. */
 class ListedGroupsTest {
@@ -17,6 +18,7 @@ class ListedGroupsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("skycube.sql.AgainstDuckDbTest#seeds")
+    @Slow
     void rowsThatAreCopiedOrEncodedComeBackTheSameAndInTheSameOrder(int seed) {
         var random = new SplittableRandom(seed);
         List<Request> requests = Stream.generate(() -> Request.random(random))

@@ -23,6 +23,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.RecordPicker;
 import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.testing.Slow;
 
 /** Each site picks its first lines, and the plan takes the first of those. {@code -Dseeds=N} runs more. */
 class LogLinesAgainstDuckDbTest {
@@ -32,6 +33,7 @@ class LogLinesAgainstDuckDbTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void theFirstLinesOfEachSiteHoldTheFirstOfAll(int seed) throws SQLException {
         var random = new SplittableRandom(seed);
         List<Request> requests =

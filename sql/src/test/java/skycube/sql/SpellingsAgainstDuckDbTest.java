@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.testing.Slow;
 
 /** Odd literals, names and comments in every clause. What both we and DuckDB accept must have the same rows. */
 class SpellingsAgainstDuckDbTest {
@@ -70,6 +71,7 @@ class SpellingsAgainstDuckDbTest {
     private static final String BY_STATUS = "SELECT status, count(*) AS n FROM requests GROUP BY status ";
 
     @Test
+    @Slow
     void numbersMeanTheSame() throws SQLException {
         var single = fill(
                 NUMBERS,

@@ -1,5 +1,6 @@
 package skycube.app.answers;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +112,7 @@ class PinnedAnswerWriterTest {
                 "SELECT path, avg(bytes) AS a, min(latency_us) AS m, sum(bytes) * 1000 AS huge FROM requests GROUP BY path ORDER BY a",
                 "SELECT path, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p FROM requests GROUP BY path ORDER BY p"
             })
+    @Slow
     void pagesFromDiskAreByteForByteThoseFromMemory(String sql) throws IOException {
         AnswerPages pages = pages(AMPLE_BYTES);
         Revision revision = grown(sql, 9_000);

@@ -1,5 +1,6 @@
 package skycube.app.answers;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +32,7 @@ class RowSelectionRunnerTest {
     /** Runs hold a few dozen rows here, so each selection takes many passes, and equal rows straddle their ends. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    @Slow
     void pagesTogetherAreAllMatchingRowsInOrder(int seed) {
         var random = new Random(seed);
         List<String> names = List.of("a", "Ab", "ab", "\uffff", "\ud83d\ude00", "", "b".repeat(3_000));

@@ -1,5 +1,6 @@
 package skycube.app.http;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +111,7 @@ class HttpLimitsTest {
     }
 
     @Test
+    @Slow
     void refusedRequestsNeverLeakIntoOthers() throws Exception {
         start(LONG);
         Web producer = operator.as(ingestToken());
@@ -128,6 +130,7 @@ class HttpLimitsTest {
     }
 
     @Test
+    @Slow
     void aStrangerGetsOneReplyOnAConnectionAndATokensHolderMany() throws Exception {
         start(LONG);
         String twice = withToken("GET /small") + withToken("GET /small", "Connection: close");
@@ -186,6 +189,7 @@ class HttpLimitsTest {
     }
 
     @Test
+    @Slow
     void aTokensIdleConnectionsAreBounded() throws Exception {
         start(LONG);
         for (int i = 0; i < 2 * ROOM; i++) {

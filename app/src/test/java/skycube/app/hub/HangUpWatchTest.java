@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,7 @@ import skycube.app.security.Tls;
 class HangUpWatchTest {
     @ParameterizedTest(name = "HTTPS: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void longWorkLearnsThatItsClientHasGoneAndNotBefore(boolean isHttps, @TempDir Path folder) throws Exception {
         SmallCluster cluster = SmallCluster.in(folder, isHttps);
         var condition = new CompletableFuture<BooleanSupplier>();

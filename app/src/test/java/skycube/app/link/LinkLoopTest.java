@@ -1,5 +1,6 @@
 package skycube.app.link;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -119,6 +120,7 @@ class LinkLoopTest {
     }
 
     @Test
+    @Slow
     void aSilentAddressHarmsNoOtherLinkAndTimesOut() throws Exception {
         try (var _ =
                 new ServerSocket(cluster.topology().hub("west").link().port(), 1, InetAddress.getLoopbackAddress())) {

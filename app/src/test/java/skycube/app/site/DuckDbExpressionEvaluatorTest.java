@@ -1,5 +1,6 @@
 package skycube.app.site;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,7 @@ class DuckDbExpressionEvaluatorTest {
     }
 
     @Test
+    @Slow
     void aTokenThatHasItsShareOfTheProcessesLeavesOneForAnother() throws Exception {
         String sql = "SELECT count(*) FROM requests GROUP BY duckdb('concat(''%s'', path)', path)";
         var query = new QueryDefinition(

@@ -1,5 +1,6 @@
 package skycube.hub.catalog;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,6 +20,7 @@ class DeletedNamesTest {
     }
 
     @Test
+    @Slow
     void beyondItsBoundItGrowsNoMoreAndTakesEveryNameForUsed() {
         long bytes = remember(2 * DeletedNames.MAX_NAMES);
 

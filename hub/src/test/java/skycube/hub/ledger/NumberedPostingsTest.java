@@ -1,5 +1,6 @@
 package skycube.hub.ledger;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ final class NumberedPostingsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
+    @Slow
     void theSumOverAnySitesIsThatOfTheirCellsInMemoryAndOnDisk(int seed) {
         var random = new SplittableRandom(seed);
         List<Site> sites = Stream.of("fra", "gru", "syd").map(Site::new).toList();

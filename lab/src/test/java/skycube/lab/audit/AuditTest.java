@@ -1,5 +1,6 @@
 package skycube.lab.audit;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,7 @@ class AuditTest {
     }
 
     @Test
+    @Slow
     void twoStepsAgreeWithOneOnTheOperatorsQueries() throws Exception {
         var claims = new ArrayList<ClaimedFinal>();
         for (Query query : QueryMixGenerator.mix(80, PROFILE, PLACES)) {

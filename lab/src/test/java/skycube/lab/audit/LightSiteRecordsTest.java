@@ -1,5 +1,6 @@
 package skycube.lab.audit;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,7 @@ class LightSiteRecordsTest {
     Path folder;
 
     @Test
+    @Slow
     void weighingTheRecordsGivesWhatWritingOutEachPlayGives() throws Exception {
         List<PlayedBatch> batches = List.of(batch(0, 0), batch(1, 0), batch(2, 0), batch(3, 1), batch(4, UNSEEN_PART));
         String covered = "booked >= 1000 AND (site <> 'gru' OR position <= 4)";

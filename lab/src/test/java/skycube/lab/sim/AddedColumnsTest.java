@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -50,6 +51,7 @@ class AddedColumnsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void columnsAreAddedDuringFaultsAndBothHubsEndWithTheSameTrueFinals(long seed) {
         var random = new SplittableRandom(seed);
         hubs.runUntil(FIRST_SECOND);

@@ -24,6 +24,7 @@ class AfterALargeWindowTest {
     private final long start = Math.floorDiv(hubs.world().timeline().now(), WINDOW_MILLIS) * WINDOW_MILLIS;
 
     @Test
+    @Slow
     void itIsAnsweredWithinFifteenSecondsFromTheOtherHubsCopy() {
         assertWestAnswersInTimeAfter(largeRevisionAtEast());
     }

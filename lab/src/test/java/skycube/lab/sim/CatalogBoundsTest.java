@@ -118,6 +118,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void aQueryWhoseTombstoneIsGoneComesBackNeitherFromAnOldDiskNorFromASiteThatWasAway() {
         hubs.put(EAST, "old", COUNT);
         hubs.run(5);
@@ -142,6 +143,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void aDisplacedQueryKeepsItsNameHoweverManyAreDeletedLater() {
         hubs.cutOff(EAST);
         hubs.put(EAST, "q", COUNT);
@@ -242,6 +244,7 @@ class CatalogBoundsTest {
     }
 
     @Test
+    @Slow
     void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -57,6 +58,7 @@ class CatalogProofsTest {
     }
 
     @Test
+    @Slow
     void aSiteCannotDeleteFutureQueries() {
         forge(ALL_IDS);
 
@@ -109,6 +111,7 @@ class CatalogProofsTest {
     }
 
     @Test
+    @Slow
     void sitesGetNewProofsSoThatTheFormerSecretsAreNotNeededForLong() {
         restartBoth(NEW_WITHOUT_FORMER, false);
         hubs.run(30);
@@ -119,6 +122,7 @@ class CatalogProofsTest {
     }
 
     @Test
+    @Slow
     void aHubsFormerKeyIsOfNoUseOnceTheSiteHasReportedUnderNewSecrets() {
         restartBoth(NEW, false);
         hubs.run(30);
@@ -130,6 +134,7 @@ class CatalogProofsTest {
     }
 
     @Test
+    @Slow
     void hubsThatCanProveNothingDoNotServeUntilAnOperatorTrustsASite() {
         hubs.run(5);
         Catalog kept = site(0).catalog();

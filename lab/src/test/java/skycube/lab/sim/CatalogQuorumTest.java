@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -60,6 +61,7 @@ class CatalogQuorumTest {
         "5, 1, false, true",
         "5, 2, true, false"
     })
+    @Slow
     void aChangeTakesAQuorum(int sites, int stopped, boolean doesWestRun, boolean isAcknowledged) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, sites);
         hubs.put(EAST, "old", COUNT);
@@ -77,6 +79,7 @@ class CatalogQuorumTest {
 
     @ParameterizedTest(name = "{0} sites")
     @ValueSource(ints = {1, 3})
+    @Slow
     void aHubThatHearsNoSiteReachesThemThroughTheOtherHub(int sites) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, sites);
         hubs.cut(EAST, "s0", "s1", "s2");
@@ -112,6 +115,7 @@ class CatalogQuorumTest {
 
     @ParameterizedTest(name = "{0} hubs lose their disks")
     @ValueSource(ints = {1, 2})
+    @Slow
     void aNewQueryOutlastsTheHubsDisksAndTheWriteOffOfASiteThatHadIt(int lostDisks) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.cut(EAST, "west", "s2");
@@ -174,6 +178,7 @@ class CatalogQuorumTest {
     }
 
     @Test
+    @Slow
     void tenChangesASecondHoldUpNeitherAWriteOffNorFinalsNorEachOther() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 7);
         hubs.put(EAST, "all", COUNT);
@@ -245,6 +250,7 @@ class CatalogQuorumTest {
     }
 
     @Test
+    @Slow
     void hubsThatHaveHeardNoSiteNeitherTakeAQueryNorCallOneUnknown() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "old", COUNT);
@@ -274,6 +280,7 @@ class CatalogQuorumTest {
     }
 
     @Test
+    @Slow
     void oneOfTwoSitesIsNotEnoughForHubsThatHaveBothLostTheirDisks() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2);
         hubs.separate("s1", "east", "west");
@@ -288,6 +295,7 @@ class CatalogQuorumTest {
 
     /** A hub of the last release acknowledges a query that only one site has. */
     @Test
+    @Slow
     void untilAnUpgradeIsConfirmedAChangeAlsoTakesTheOtherHubOrEverySite() {
         var hubs = new TwoHubs(fleetOfFormat9());
         hubs.separate("s0", "east", "west");

@@ -38,6 +38,7 @@ class CopiedFinalsTest implements TestHooks {
     private Predicate<Message> isGarbled = _ -> false;
 
     @Test
+    @Slow
     void aCopyThatTimesOutIsTriedAgain() {
         // The first two replies for each window are about a plan that west did not ask for, so it waits in vain.
         var replies = new HashMap<Span, Integer>();
@@ -66,6 +67,7 @@ class CopiedFinalsTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void whatOuterSqlHasMadeOfAFinalIsCopiedWithIt() {
         var hubs = TwoHubs.countingAll();
         hubs.run(120);

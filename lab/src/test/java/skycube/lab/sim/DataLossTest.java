@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -73,6 +74,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void onCopiedFoldersASiteHasNoFinalUntilTheOtherHubHasCheckedItsLog() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
 
@@ -104,6 +106,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void aHubThatHasLostItsDiskWaitsForThatCheckToo() {
         restoreWhileBothHubsAreDown(true);
 
@@ -115,6 +118,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void anEmptiedHubDoesNotWaitOverARebootThatBothHubsHaveChecked() {
         hubs.restartSiteOn(1, site().log().copy().onCopiedFolders());
         runUntil(50);
@@ -150,6 +154,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void theWaitForTheOtherHubOutlastsManyElections() {
         restoreWhileBothHubsAreDown(true);
 
@@ -159,6 +164,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void hubsThatWereAwayForAllThoseElectionsStillNoticeTheRestore() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
         hubs.restartOn(WEST, new SimulatedHubStore());
@@ -180,6 +186,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void aSiteThatOnlyMovedToCopiedFoldersNeedsTheOtherHubJustOnce() {
         hubs.machine(EAST).kill();
         hubs.restartSiteOn(1, site().log().copy().onKnownCopies());
@@ -200,6 +207,7 @@ class DataLossTest {
 
     /** The only other witness confirms whatever it is shown, as it would if it had gone back to a snapshot too. */
     @Test
+    @Slow
     void finalsThatDifferAfterASnapshotAreReportedByBothHubsAndEmptyingOneMakesThemEqual() {
         var witness = new LyingSite();
         witness.replaceMessages(message -> List.of(
@@ -238,6 +246,7 @@ class DataLossTest {
 
     /** The windows before the copy have lost no record, but they too are sent again. They wait for s2. */
     @Test
+    @Slow
     void everyAnswerThatRegressesKeepsTheSiteAndHasTheMark() {
         hubs.world().sites().get(2).nodes().forEach(SimulatedNode::kill);
         runUntil(40);
@@ -266,6 +275,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void theNewLogIsNotCountedWhileTheOtherHubMayHaveAnOlderFinal() {
         hubs.machine(WEST).kill();
         runUntil(22);
@@ -308,6 +318,7 @@ class DataLossTest {
     }
 
     @Test
+    @Slow
     void aLostRecordThatWasDatedAheadLeavesItsWindowMarked() {
         SimulatedLog copy = site().log().copy();
         copy.acceptDataLoss();

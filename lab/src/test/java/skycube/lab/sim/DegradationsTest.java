@@ -73,6 +73,7 @@ class DegradationsTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void sketchATopListSendsItsHeavyKeysAndACap() {
         var bytes = QueryModel.by("domain", SelectedValue.TOTAL_BYTES);
 
@@ -100,6 +101,7 @@ class DegradationsTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void sketchAPercentileSendsBucketsAndIsExactInTheEndForUnderAByteARecord() {
         var load = new TrafficSettings(2_000, 10, 1.1, false, 0);
         var run = Recording.of(Scenario.calm(

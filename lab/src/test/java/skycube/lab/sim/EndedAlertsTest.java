@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -34,6 +35,7 @@ class EndedAlertsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
+    @Slow
     void aHubOnAnEmptiedDiskPagesForNoneOfThemAgain() {
         restartEastAt(100);
         hubs.runUntil(140);
@@ -54,6 +56,7 @@ class EndedAlertsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
+    @Slow
     void norDoesAHubThatWasAwayAllAlong() {
         hubs.machine(WEST).kill();
         restartEastAt(120);

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -43,6 +44,7 @@ class ExpiredWindowsTest {
     private final SimulatedSite forgetful = hubs.world().sites().get(2);
 
     @Test
+    @Slow
     void aWindowThatWasGivenUpStaysSoAfterARestart() {
         giveUpTheFirstWindow();
 
@@ -52,6 +54,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aWindowThatWasGivenUpDoesNotStopALaterQueryThatDoesWithoutTheSite() {
         giveUpTheFirstWindow();
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", VirtualTimeScheduler.EPOCH, now));
@@ -60,6 +63,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aWindowThatWasGivenUpSaysNothingOfAnOlderOneThatIsMadeWhenItIsRead() {
         hubs.keepFinalsFor(Duration.ofMinutes(5));
         forgetful.expireAfter(BRIEF);
@@ -85,6 +89,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aWindowFromBeforeTheRetentionOfFinalsOutlastsItsRecordsAlthoughNobodyHasReadIt() {
         hubs.keepFinalsFor(Duration.ofMinutes(10));
         forgetful.expireAfter(new Retention(16 * MINUTE, 600 * MINUTE, 6_000 * MINUTE));
@@ -111,6 +116,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aLongerRetentionDoesNotMakeADeletedFinalAgainEvenAtAnEmptiedHub() {
         hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
@@ -132,6 +138,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aLongerRetentionSavesAWindowThatHasBeenOpenForLongerThanTheOldOne() {
         hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
@@ -147,6 +154,7 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    @Slow
     void aRetiredSiteThatStillRunsDoesNotEndAWindowThatItIsOutside() {
         forgetful.expireAfter(BRIEF);
         east.setFile(TopologyEdits.withUntil(hubs.world().layout(), "s2", START - 5_000));

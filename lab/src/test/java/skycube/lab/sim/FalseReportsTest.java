@@ -73,6 +73,7 @@ class FalseReportsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {Long.MAX_VALUE, Long.MAX_VALUE / 2, -1_000})
+    @Slow
     void theMostExtremeTotalsStopNoEvaluation(long total) {
         followAll();
         liar.replaceReports(report -> {
@@ -170,6 +171,7 @@ class FalseReportsTest {
     }
 
     @Test
+    @Slow
     void aSiteThatSendsWindowsWithoutEndIsRefusedAndTheOthersGoOn() {
         hubs.put(EAST, "all", COUNT);
         liar.changeHubs(parts -> Tampering.replace(parts, HubCapacity.class, HubCapacity.USUAL.within(16 << 20)));

@@ -63,6 +63,7 @@ class FleetChangesTest {
     }
 
     @Test
+    @Slow
     void aSiteIsNotRetiredWhileAWindowWithItIsOpen() {
         var minute = new QueryRequest("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
@@ -379,6 +380,7 @@ class FleetChangesTest {
     }
 
     @Test
+    @Slow
     void aRestoredSiteIsRefusedUntilItsLossIsAccepted() {
         SimulatedLog copy = site(1).log().copy();
         runUntil(41);

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -109,6 +110,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void aRestartedHubDoesNotNameASiteThatWasHeardWithinFifteenSeconds() {
         putMinutes();
         runUntil(90);
@@ -173,6 +175,7 @@ class HubMembershipTest {
 
     @ParameterizedTest(name = "it has reported only to the hub that is not asked: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void aSiteThatHasReportedCannotBeginLater(boolean isHiddenFromEast) {
         putMinutes();
         restart(EAST, file -> TopologyEdits.with(file, ADDED));
@@ -217,6 +220,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void aSiteThatHasNotReportedCanBeginLater() {
         restart(EAST, file -> TopologyEdits.with(file, ADDED));
         runUntil(40);
@@ -230,6 +234,7 @@ class HubMembershipTest {
     /** Only the hub with the lesser name dials for a session, so both are tried. */
     @ParameterizedTest
     @ValueSource(ints = {EAST, WEST})
+    @Slow
     void aRemovedHubThatNoSiteDialsLearnsOfItsRemovalBeforeItServes(int removed) {
         SimulatedHub returning = hubs.machine(removed);
         returning.kill();
@@ -255,6 +260,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void aRemovedHubToWhichASiteStillReportsMakesNoFinalThatAnAddedSiteWouldChange() {
         hubs.put(EAST, "new", COUNT + " WHERE site IN ('s1', 'n0')");
         hideWestWithSiteOne();
@@ -271,6 +277,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void aHubThatLearnsOfItsRemovalGivesNoAnswerThatItHasAtHand() {
         hubs.cutOff(WEST);
         removeWest();
@@ -294,6 +301,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void onceAllSitesHaveStoredARemovalOneThatIsDownHoldsUpNoEdit() {
         hubs.machine(WEST).kill();
         removeWest();
@@ -306,6 +314,7 @@ class HubMembershipTest {
     }
 
     @Test
+    @Slow
     void aHiddenHubWithoutSitesMakesNoFinalThatAnAddedSiteWouldChange() {
         hubs.put(EAST, "new", COUNT + " WHERE site = 'n0'");
         hubs.cutOff(WEST);
@@ -320,6 +329,7 @@ class HubMembershipTest {
 
     /** East gets the very same bytes as when the two are dead, and must go on. So it is west that has to make no final. */
     @Test
+    @Slow
     void theRemainingHubCannotTellAHiddenHubAndSiteFromLostOnes() {
         List<String> whenLost = giveUpWestAndSiteOne(true);
         startCluster();
@@ -334,6 +344,7 @@ class HubMembershipTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"east", "s0"})
+    @Slow
     void aHiddenHubThatIsHeardAgainStopsAnsweringAndNamesTheWindowsInDoubt(String heardBy) {
         giveUpWestAndSiteOne(false);
         Hub west = hubs.hub(WEST);

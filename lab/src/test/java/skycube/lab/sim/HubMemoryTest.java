@@ -73,6 +73,7 @@ class HubMemoryTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void percentilesThatAreMergedOnDiskOutlastAHubsCrashAndAChangeOfLeader() {
         Scenario scenario = flooded(StandingQuery.of(PERCENTILES, 60))
                 .with(KILL_LEADER, 0, 135, 5, 0)
@@ -86,6 +87,7 @@ class HubMemoryTest {
     /** A plan with many aggregates meets that limit before the one on groups. The simulator demands fresh answers. */
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aBoardIsFullBeforeItIsTooLargeToEvaluateSoItsAnswersOnlyDegrade() {
         var run = Recording.of(
                 flooded(StandingQuery.of(HAVING, 60)), hubsOf(new HubCapacity(6_000_000, 2_000_000, 6 << 20)));
@@ -97,6 +99,7 @@ class HubMemoryTest {
     /** As a hub does that an earlier version let grow until it died at each start. */
     @ParameterizedTest
     @ValueSource(strings = {"count(*)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)"})
+    @Slow
     void aHubThatStartsOnABoardTooLargeToEvaluateRefusesThatWindowUntilItHasMergedIt(String value) {
         var capacity = new AtomicReference<>(HubCapacity.USUAL);
         var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, HubCapacity.class, capacity.get())));
@@ -121,6 +124,7 @@ class HubMemoryTest {
     }
 
     @Test
+    @Slow
     void theTimeToFinalCountsAMergeThatIsStillUnderWay() {
         Executor neverDone = _ -> {};
         var hubs = new TwoHubs(hubs(parts -> Tampering.replace(
@@ -136,6 +140,7 @@ class HubMemoryTest {
     }
 
     @Test
+    @Slow
     void aQueryWhoseMergeGoesOnFailingIsSuspendedUntilAMergeSucceeds() {
         var fails = new AtomicBoolean(true);
         var hubs = new TwoHubs(hubs(parts -> {

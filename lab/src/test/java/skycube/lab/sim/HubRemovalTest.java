@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -97,6 +98,7 @@ class HubRemovalTest {
 
     @ParameterizedTest(name = "the removed hub runs meanwhile: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void aQueryThatWasAddedWhileItWasRemovedInheritsNoneOfThose(boolean runs) {
         hubs.put(EAST, "all", TwoHubs.COUNT);
         hubs.runUntil(50);

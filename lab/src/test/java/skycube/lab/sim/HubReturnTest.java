@@ -46,6 +46,7 @@ class HubReturnTest {
     /** To load it again would take seconds, and hold up every window of its series. */
     @ParameterizedTest
     @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
+    @Slow
     void norIsOneOfWhichTheSiteKeepsOnlyCaps(Fault.Kind fault) {
         var loads = new CountedLoads() {
             @Override
@@ -65,6 +66,7 @@ class HubReturnTest {
     /** It would make no final until the reply, which is slow to come. */
     @ParameterizedTest
     @ValueSource(ints = {50, 51, 52})
+    @Slow
     void theOtherHubNeedNotAskAStarvedSiteWhetherItsNewChainIsOfTheSameLog(int returnSecond) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(100, 5_000, 0.5, false, 45));
         hubs.put(TwoHubs.EAST, "all", TwoHubs.COUNT);

@@ -41,6 +41,7 @@ class KeptFinalsTest {
     });
 
     @Test
+    @Slow
     void aLongerRetentionAlsoHoldsForWindowsFromBeforeTheirQueryWasAdded() {
         hubs.keepFinalsFor(Duration.ofHours(4));
         leapTo(3 * HOUR);
@@ -54,6 +55,7 @@ class KeptFinalsTest {
     }
 
     @Test
+    @Slow
     void hubsThatAreEmptiedInTurnKeepFinalsOfWindowsThatAreOlderThanTheRetention() {
         hubs.keepFinalsFor(Duration.ofHours(1));
         leapTo(3 * HOUR);
@@ -94,6 +96,7 @@ class KeptFinalsTest {
     }
 
     @Test
+    @Slow
     void aFinalIsNotMadeAgainBecauseAnotherQueryStillOwesAnOlderWindow() {
         hubs.keepFinalsFor(Duration.ofHours(1));
         hubs.stopSite(2);
@@ -115,6 +118,7 @@ class KeptFinalsTest {
     }
 
     @Test
+    @Slow
     void aHubCopiesAgainWhenTheOtherIsBackOnItsOwnDiskAfterAWhileOnAnEmptyOne() {
         Answer first = putAndAwaitFinal("q", COUNT);
         writeOffS1();
@@ -155,6 +159,7 @@ class KeptFinalsTest {
     }
 
     @Test
+    @Slow
     void aRetentionThatIsMadeLongerDuringAnUpgradeDoesNotMakeADeletedFinalAgain() {
         hubs.keepFinalsFor(Duration.ofHours(1));
         put("q", COUNT, WINDOW_SECONDS);

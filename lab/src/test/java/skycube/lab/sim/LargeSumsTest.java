@@ -59,6 +59,7 @@ class LargeSumsTest {
     }
 
     @Test
+    @Slow
     void aFloodsVictimHasItsLargeSumInTheRollups() {
         var load = new TrafficSettings(20, 300, 1.1, true, 45).withHugeResponses();
         var run = Recording.of(Scenario.calm(load, StandingQuery.of(QueryModel.by("domain", TOTAL_BYTES, HITS), 30))

@@ -39,6 +39,7 @@ class LeasesTest {
     }
 
     @Test
+    @Slow
     void aSiteThatForgetsALeaseIsCaught() {
         assertCaught(
                 new TestHooks() {

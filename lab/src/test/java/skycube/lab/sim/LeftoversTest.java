@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -38,6 +39,7 @@ class LeftoversTest {
     }
 
     @Test
+    @Slow
     void oneShotQuestionsLeaveNoBookmarks() {
         for (int question = 1; question <= 24; question++) {
             ask(TOP, new Span(at(5 * question), at(5 * question + 5)));
@@ -51,6 +53,7 @@ class LeftoversTest {
     }
 
     @Test
+    @Slow
     void oneShotQuestionsOfOtherViewsLeaveNothingOfThoseViews() {
         Map<String, Integer> before = objectsOf(EAST);
         for (int question = 0; question < 10; question++) {
@@ -66,6 +69,7 @@ class LeftoversTest {
     }
 
     @Test
+    @Slow
     void aViewThatOnlyQuestionsUseKeepsOnlyItsLastBookmarks() {
         String sql = TOP.replace("GROUP", "WHERE bytes > 0 GROUP");
         for (int question = 1; question <= 20; question++) {
@@ -89,6 +93,7 @@ class LeftoversTest {
     /** If the write-off begins after the site's last seal, the windows in between wait for the site for good. */
     @ParameterizedTest
     @ValueSource(ints = {120, 150})
+    @Slow
     void aWrittenOffSiteLeavesNoSlotForEachWindow(int fromSecond) {
         stopSite();
         hubs.run(30);
@@ -99,6 +104,7 @@ class LeftoversTest {
     }
 
     @Test
+    @Slow
     void aRetiredSiteLeavesNeitherSlotsNorBookmarks() {
         var machine = hubs.machine(EAST);
         machine.kill();
@@ -112,6 +118,7 @@ class LeftoversTest {
     }
 
     @Test
+    @Slow
     void aSiteThatWasLeftOutOfTheTurnsAnswersForItsPastWhenItRunsAgain() {
         stopSite();
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", at(120), now));

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -33,6 +34,7 @@ import skycube.wire.vote.SealDigestHistory;
 class LogWitnessesTest {
     @ParameterizedTest(name = "{0} sites")
     @ValueSource(ints = {2, 3, 4, 7})
+    @Slow
     void aHubThatWasAwayRefusesTheRestoredLogAndLaterCopiesTheFirstFinal(int sites) {
         TwoHubs hubs = start(TestHooks.UNTOUCHED, sites);
         Answer atEast = restoreWithHubsAwayInTurn(hubs);

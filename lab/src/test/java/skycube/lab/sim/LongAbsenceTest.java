@@ -111,6 +111,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aSiteKeepsNothingForAQueryThatItIsNotIn() {
         put(east, "only-s2", "SELECT count(*) AS n FROM requests WHERE site = 's2'", MINUTE, MINUTE, _ -> List.of());
         cut(List.of("s2"), List.of("east", "west"));
@@ -140,6 +141,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void totalsStayForAQueryWithAnEarlySinceThatAnAbsentHubHasNotHeardOf() {
         run(10);
         west.kill();
@@ -161,6 +163,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void recordsStayWhileAQueryMayBeKnownOnlyBeyondAPartition() {
         putPercentile(east, "median");
         run(1);
@@ -179,6 +182,7 @@ class LongAbsenceTest implements TestHooks {
 
     /** The site first returns to a hub that has yet to hear of the query. */
     @Test
+    @Slow
     void aSiteThatIsCutOffKeepsWhatItHadForAQueryWithAnEarlySince() {
         run(11);
         cut(List.of("s0", "east"), List.of("s1", "s2", "west"));
@@ -198,6 +202,7 @@ class LongAbsenceTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aFormerLeaderDoesNotGoByWhatTheHubsNeededInItsEarlierTerm() {
         run(11);
         SimulatedNode former = healthy.leader().orElseThrow();

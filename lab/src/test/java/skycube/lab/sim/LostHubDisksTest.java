@@ -52,6 +52,7 @@ class LostHubDisksTest {
     }
 
     @Test
+    @Slow
     void aHubWhoseFinalsAreNotYetCopiedIsRemovedOnlyIfItIsDeclaredLost() {
         hubs.runUntil(50);
         hubs.stopSite(1);
@@ -117,6 +118,7 @@ class LostHubDisksTest {
 
     @ParameterizedTest(name = "they have backups: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void aFinalWithAWrittenOffSiteIsNotMadeAgainWithoutIt(boolean haveBackups) {
         List<SimulatedHubStore> disks = hubs.world().hubs().stream()
                 .map(hub -> haveBackups ? hub.copyOfDisk() : new SimulatedHubStore())
@@ -138,6 +140,7 @@ class LostHubDisksTest {
     }
 
     @Test
+    @Slow
     void thatFinalOutlivesDisksThatAreLostInTurn() {
         Answer first = writeOffAfterAFinal();
 
@@ -250,6 +253,7 @@ class LostHubDisksTest {
 
     @ParameterizedTest(name = "west is cut off from {0}")
     @ValueSource(strings = {"east s1", "east s0 s1 s2"})
+    @Slow
     void aFinalThatTheLostHubMadeBehindAPartitionIsNotMadeAgainEither(String hidden) {
         hubs.cut(WEST, hidden.split(" "));
         hubs.runUntil(50);
@@ -279,6 +283,7 @@ class LostHubDisksTest {
     }
 
     @Test
+    @Slow
     void aSiteThatWasLostLongBeforeBothHubsRebootedCostsNoWindow() {
         hubs.runUntil(30);
         hubs.stopSite(1);
@@ -296,6 +301,7 @@ class LostHubDisksTest {
     }
 
     @Test
+    @Slow
     void aHubThatKnowsItsBackupToBeOldDoesNotRemoveTheOther() {
         assertOtherHubStaysAfterRestoring(hubs.machine(WEST).copyOfDisk().besideNewerHint());
     }

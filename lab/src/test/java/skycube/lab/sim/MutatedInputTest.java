@@ -70,6 +70,7 @@ class MutatedInputTest {
     }
 
     @Test
+    @Slow
     void aSiteThatFailsOnItsOrdersBeginsANewChainAndGoesOn() {
         var failures = new ArrayList<RuntimeException>();
         var hubs = new TwoHubs(new TestHooks() {
@@ -103,6 +104,7 @@ class MutatedInputTest {
     }
 
     @Test
+    @Slow
     void aFrameDatedCenturiesAheadFromTheOnlySiteInReachDoesNotStopTheHub() {
         var hubs = new TwoHubs(new TestHooks() {
             @Override

@@ -48,6 +48,7 @@ class NoWaitingTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aHubThatFallsBehindOnASlowDiskIsNotHealthy() {
         followCountBesideALargeListing(EAST);
         Hub east = hubs.hub(EAST);
@@ -62,6 +63,7 @@ class NoWaitingTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void oneThatKeepsUpIsHealthyAlthoughASitesLinkIsStarved() {
         followCountBesideALargeListing(EAST);
         hubWithSlowDisk = "east";
@@ -100,6 +102,7 @@ class NoWaitingTest implements TestHooks {
     }
 
     @Test
+    @Slow
     void aTopListIsNotHeldForTheRepliesOfASiteThatIsOutOfReach() {
         put("top", "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 3", 1_000);
         IntStream.range(1, 100).forEach(rank -> save(1, "d" + rank + ".example", Math.max(40, 1_000 / rank)));

@@ -22,6 +22,7 @@ class OldWindowStreamsTest {
     private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED);
 
     @Test
+    @Slow
     void everyWindowIsShownAlthoughASiteIsAway() {
         hubs.stopSite(1);
         hubs.runUntil(40);
@@ -58,6 +59,7 @@ class OldWindowStreamsTest {
 
     /** Its reader has those windows' finals, perhaps from the other hub, so an open revision would be a step back. */
     @Test
+    @Slow
     void noWindowBeforeItsBeginningIsShown() {
         hubs.stopSite(1);
         putSince(0);

@@ -24,6 +24,7 @@ class OpenBugsTest {
 
     @Test
     @KnownBug(value = "each start of a hub begins a new range of ids", failsWith = "entries")
+    @Slow
     void oneTimeQuestionsLeaveNoMoreInTheCatalogHoweverOftenAHubStarts() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         var span = new Span(TwoHubs.at(5), TwoHubs.at(10));
@@ -42,6 +43,7 @@ class OpenBugsTest {
 
     @Test
     @KnownBug(value = "only a final follows a final, and that takes a quorum", failsWith = "the reply to after")
+    @Slow
     void afterAFinalIsAnsweredAtAHubThatHearsItsSiteButNoQuorum() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "q", COUNT + " WHERE site = 's0'");
@@ -61,6 +63,7 @@ class OpenBugsTest {
 
     @Test
     @KnownBug(value = "emptied hubs make no final while a site is away", failsWith = "the reply to after")
+    @Slow
     void afterAFinalIsAnsweredByEmptiedHubsWhileAnotherSiteIsAway() {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED);
         hubs.put(EAST, "q", COUNT + " WHERE site = 's0'");

@@ -39,6 +39,7 @@ class PercentileBandsTest {
     }
 
     @Test
+    @Slow
     void soItDoesForTopListsThatOnlyShowTheirPercentiles() {
         assertPromisesHold(List.of(
                 StandingQuery.of(SLOWEST, 20),

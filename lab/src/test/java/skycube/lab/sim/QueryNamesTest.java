@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.hub.model.DeletionResult.AMBIGUOUS;
 import static skycube.hub.model.DeletionResult.DELETED;
@@ -48,6 +49,7 @@ class QueryNamesTest {
     }
 
     @Test
+    @Slow
     void theYoungerQueryDoesNotInheritTheNameOfTheOlder() {
         clash();
         hubs.reconnect(EAST);
@@ -91,6 +93,7 @@ class QueryNamesTest {
     }
 
     @Test
+    @Slow
     void aDeletionByNameThatIsRepeatedAfterAnHourSparesANewerQueryToo() {
         hubs.put(EAST, "q", FIRST);
         delete(EAST, "q");
@@ -203,6 +206,7 @@ class QueryNamesTest {
     }
 
     @Test
+    @Slow
     void aQueryThatIsAddedAgainAtOnceAtTheOtherHubLivesOn() {
         hubs.put(EAST, "q", FIRST);
         hubs.run(5);

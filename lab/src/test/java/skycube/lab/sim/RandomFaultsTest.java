@@ -13,6 +13,7 @@ class RandomFaultsTest {
     private static final long[] PAST_FINDS = {308, 600, 1054, 310_851};
 
     @Test
+    @Slow
     void everyPromiseHoldsThroughRandomFaults() {
         List<Outcome> outcomes = LongStream.concat(LongStream.rangeClosed(1, 200), LongStream.of(PAST_FINDS))
                 .parallel()

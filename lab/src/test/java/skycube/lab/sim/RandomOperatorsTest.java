@@ -20,6 +20,7 @@ class RandomOperatorsTest {
     private static final long[] PAST_SLIP_FINDS = {39, 81, 554};
 
     @Test
+    @Slow
     void everyPromiseHoldsWhateverAnOperatorDoes() {
         Stream<Scenario> operated = Stream.of(
                         LongStream.rangeClosed(1, 100),

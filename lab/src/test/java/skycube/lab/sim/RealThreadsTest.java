@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.judge.QueryModel.Order.DESC;
 import static skycube.lab.sim.judge.SelectedValue.ERROR_RATE;
@@ -50,6 +51,7 @@ class RealThreadsTest {
     private final List<ConcurrentReaders> readers = new CopyOnWriteArrayList<>();
 
     @Test
+    @Slow
     void everyPromiseHoldsOnRealThreadsThroughFaultsAndAFlood() {
         assertThat(run(TestHooks.UNTOUCHED).report()).isEmpty();
         assertThat(readers).hasSize(2).allMatch(reader -> reader.answersJudged() > 500);

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -15,6 +16,7 @@ import skycube.lab.sim.judge.Violation;
 /** Equal reports must give equal finals, in a hub's ledger and in the reference. */
 class ReferenceLedgerTest {
     @Test
+    @Slow
     void finalsAreWhatTheReferenceAddsUpThroughRandomFaults() {
         long compared = LongStream.rangeClosed(201, 216)
                 .parallel()

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -54,6 +55,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void eachSlidingWindowGoesByTheRegionAtItsStart() {
         long askedAt = now();
         restart(EAST, moved);
@@ -66,6 +68,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aSiteThatWasCutOffMeanwhileIsCountedUnderItsNewRegion() {
         List.of("east", "west").forEach(hub -> {
             hubs.world().network().cut("s1", hub);
@@ -85,6 +88,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void emptiedHubsWithEitherFileRemakeTheFinalsOfAChangeAndItsReversal() {
         restart(EAST, moved);
         hubs.run(10);
@@ -105,6 +109,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aQuestionAboutThePastGoesByTheRegionsOfItsTime() {
         restart(EAST, moved);
         long from = changes().getFirst().from();
@@ -125,6 +130,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void theRegionInASiteNodesFileChangesNothingBeforeOrAfter() {
         List<SimulatedNode> nodes = hubs.world().sites().get(1).nodes();
         nodes.forEach(node -> node.restartWith(moved));
@@ -156,6 +162,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aChangeWaitsForTheOtherHubAndHoldsFromAfterItsReturn() {
         hubs.machine(WEST).kill();
         restart(EAST, moved);
@@ -172,6 +179,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aHubThatIsCutOffBeforeItLearnsTheOutcomeMakesNoFinalUnderTheOldRegion() {
         hubs.put(EAST, "nowhere", "SELECT count(*) AS n FROM requests WHERE region = 'r1' AND site = 's1'");
         List<String> others = List.of("west", "s0", "s1", "s2");
@@ -231,6 +239,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aHubThatDoesNotKnowTheOutcomeNamesTheSitesThatDependOnItAsMissing() {
         motions.lose(VoteRequest.Fence.class);
         put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
@@ -267,6 +276,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void hubsThatAreEmptiedDuringTheVoteLearnFromTheVotersWhatIsInDoubt() {
         emptyHubsOnceAcceptedBy("s0", "s1", "s2");
 
@@ -278,6 +288,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void aHubThatIsEmptiedAfterItsConsentLearnsFromTheOtherWhatIsInDoubt() {
         motions.lose(VoteRequest.Fence.class);
         restart(EAST, moved);
@@ -324,6 +335,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void whatOnlyAnAbsentVoterHasAcceptedLapsesOnceEmptiedHubsHaveAnsweredWithoutIt() {
         emptyHubsOnceAcceptedBy("s0");
         hubs.separate("s0", "east", "west");
@@ -339,6 +351,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void itAlsoLapsesIfTheVotersThatHadNotAcceptedItAreGivenUp() {
         emptyHubsOnceAcceptedBy("s0");
         hubs.separate("s0", "east", "west");
@@ -359,6 +372,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void anEmptiedHubDoesNotGoByTheOldRegionWhileTheOtherCanStillHaveTheNewOneAccepted() {
         motions.lose(VoteRequest.Fence.class);
         hubs.machine(WEST).kill();
@@ -394,6 +408,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void goingBackBesideAnotherEditIsReportedAndWorksInAStepOfItsOwn() {
         restart(EAST, moved);
         restart(WEST, moved);
@@ -416,6 +431,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void emptiedHubsThatMeetBeforeTheyHearASiteAlsoLearnWhatIsInDoubt() {
         emptyHubsOnceAcceptedBy("s0", "s1", "s2");
         List.of("east", "west").forEach(hub -> hubs.separate(hub, "s0", "s1", "s2"));
@@ -426,6 +442,7 @@ class RegionChangesTest {
     }
 
     @Test
+    @Slow
     void emptiedHubsAnswerByRegionOnlyOnceAQuorumHasSaidWhatItHasAccepted() {
         emptyHubsOnceAcceptedBy("s0", "s1");
         List.of("east", "west").forEach(hub -> hubs.separate(hub, "s0", "s1"));

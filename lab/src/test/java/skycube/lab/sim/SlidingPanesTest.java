@@ -40,6 +40,7 @@ class SlidingPanesTest {
     }
 
     @Test
+    @Slow
     void aQueryThatIsAddedLaterGetsTheWindowsOfItsPast() {
         var late = new StandingQuery(
                 QueryModel.by("domain", SelectedValue.HITS),

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ class SnapshotOrPowerCutTest {
     private record Present(List<String> sentToWest, AnswerReply old, Answer live) {}
 
     @Test
+    @Slow
     void westGetsTheSameBytesAfterEitherAndKeepsOnlyItsLiveAnswersGoing() {
         Past powerCut = past(false);
         Past restore = past(true);
@@ -59,6 +61,7 @@ class SnapshotOrPowerCutTest {
 
     /** Finals must go on at one hub after processes were merely stopped, so they go on after such snapshots too. */
     @Test
+    @Slow
     void snapshotsThatIncludeMemoryGiveWestTheSameBytesAsAStopOfTheProcesses() {
         Present afterStop = present(past(false), UnaryOperator.identity());
         Present afterRestore = present(past(true), UnaryOperator.identity());

@@ -47,6 +47,7 @@ class TakeoverTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @Slow
     void everyPromiseHoldsThroughRandomFaultsWhileLoadsAreSlowAndFollowersRehearse(long seed) {
         assertThat(Simulation.run(Scenario.of(seed).withSlowTakeovers()).report())
                 .isEmpty();

@@ -51,6 +51,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aLinkAtATenthKeepsAListingExactWhileItFits() {
         var run = Recording.of(headline(BUSY).with(SQUEEZE, 0, 20, 50, 0));
 
@@ -131,6 +132,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aRankingStaysNarrowWhileSiteAfterSiteLosesItsLeader() {
         var top = StandingQuery.of(
                 QueryModel.by("domain", SelectedValue.TOTAL_BYTES).first(100, QueryModel.Order.DESC), 60);
@@ -180,6 +182,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aSiteWithoutTrafficDoesNotMakeAWideRankingSeemOverdue() {
         var seams = new TestHooks() {
             @Override
@@ -225,6 +228,7 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    @Slow
     void aNewChainBeginsAFloodsWindowWithAFewGroupsSoThatNoOtherQueryWaitsForIt() {
         var openings = new ArrayList<Frame>();
         var seams = new TestHooks() {

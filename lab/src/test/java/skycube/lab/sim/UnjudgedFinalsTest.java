@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -106,6 +107,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 8})
+    @Slow
     void aQuickRollingRestartRepeatsNoPageWhileASiteStaysAway(int seconds) {
         restartEastAfterAnIncidentWhileASiteIsAway();
         hubs.run(seconds);
@@ -132,6 +134,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
+    @Slow
     void aHubThatHasJudgedAFinalDoesNotPageForItAgainAfterARestart() {
         killBothUntil(100);
         hubs.machine(EAST).start();

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -22,6 +23,7 @@ class UnrecoverableWindowsTest {
     }
 
     @Test
+    @Slow
     void anEmptiedHubGivesUpTheExpiredWindowsOfARetiredSite() {
         retireAtSecond(70);
         hubs.run(100);

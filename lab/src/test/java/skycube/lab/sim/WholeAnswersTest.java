@@ -46,6 +46,7 @@ class WholeAnswersTest {
     }
 
     @Test
+    @Slow
     void aLossBetweenTheFinalsOfTwoPartsTakesItsRecordsOutOfBoth() throws Exception {
         SimulatedLog copy = hubs.world().sites().get(2).log().copy();
         makeOnlyTheFirstPartFinal();
@@ -58,6 +59,7 @@ class WholeAnswersTest {
     }
 
     @Test
+    @Slow
     void aStandInIsNotTakenForTheFinalByAStreamOrAfterARevision() throws Exception {
         makeOnlyTheFirstPartFinalAndWriteOffS2();
         hubs.join("s1", "east", "west");
@@ -108,6 +110,7 @@ class WholeAnswersTest {
     }
 
     @Test
+    @Slow
     void aQuestionAboutAnswersLacksWhatTheWindowsLackThatItReads() throws Exception {
         hubs.put(EAST, "none", TwoHubs.COUNT + " WHERE status = 1 GROUP BY domain");
         hubs.runUntil(42);

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -83,6 +84,7 @@ class WindowFailureTest {
     }
 
     @Test
+    @Slow
     void aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring() {
         beginWithStrayBucket();
         hubs.machine(WEST).kill();
@@ -94,6 +96,7 @@ class WindowFailureTest {
     }
 
     @Test
+    @Slow
     void aQueryWhoseEvaluationGoesOnFailingIsSuspendedWithTheReasonAndIsTriedAgainLessOften() {
         beginWithStrayBucket();
         hubs.machine(WEST).kill();
@@ -157,6 +160,7 @@ class WindowFailureTest {
 
     /** Both hubs have the same entries, so a bug that made them set their stores aside would cost every final answer. */
     @Test
+    @Slow
     void aStoredWindowThatCannotBeReplayedIsRefusedUntilItIsFinalAndCostsNothingElse() {
         begin(totals -> totals);
         long start = beginLongWindow();
@@ -178,6 +182,7 @@ class WindowFailureTest {
     }
 
     @Test
+    @Slow
     void anOpenWindowWhoseTotalsAFailureHasCostDoesNotRegressAlsoAcrossARestart() {
         begin(totals -> totals);
         long start = beginLongWindow();

@@ -38,6 +38,7 @@ class TrialTest {
     private static final long USUAL_LINK = 2_500_000;
 
     @Test
+    @Slow
     void askingForATopListCostsAFractionOfSendingItsViewWhole() {
         TrialMetricsCollector asked = run(setup(DesignVariant.BUILT, List.of(QueryMixGenerator.TOP), USUAL_LINK, 2));
         TrialMetricsCollector whole = run(setup(DesignVariant.WHOLE, List.of(QueryMixGenerator.TOP), USUAL_LINK, 2));
@@ -65,6 +66,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void percentilesCostAFractionOfTheirWholeHistogramsAndFollowAShift() {
         String sql =
                 "SELECT section, percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us) AS p50 FROM requests GROUP BY section";
@@ -84,6 +86,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void aFloodStaysUnderAFloorThatMostOtherGroupsPass() {
         List<Query> floor = having("count(*) >= 10");
 
@@ -106,6 +109,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void aListingIsNotDegradedWhileTheNamesOfAnIdleSitesFirstRecordsCross() {
         // On this link the first names outlast the usual hold of 2 s, and no later refresh does.
         var setup = new Setup(
@@ -136,6 +140,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void anUnreadQueryByClientIsRecountedOnFreshRecordsUnderAFloodOfPaths(@TempDir Path folder) throws IOException {
         Path names = Files.write(folder.resolve("names"), List.of("www.example.com", "img.example.org"));
         Path queries = Files.writeString(
@@ -152,6 +157,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void theRelaySparesASiteNearlyHalfOfItsBytes() {
         TrialMetricsCollector relayed = run(setup(DesignVariant.BUILT, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));
         TrialMetricsCollector direct = run(setup(DesignVariant.BOTH_HUBS, QueryMixGenerator.HEADLINE, USUAL_LINK, 2));
@@ -160,6 +166,7 @@ class TrialTest {
     }
 
     @Test
+    @Slow
     void bothHubsStayFreshWhenFloodsOverfillTheRelay() {
         TrialMetricsCollector score = run(setup(
                 DesignVariant.BUILT,

@@ -1,5 +1,6 @@
 package skycube.lab.witness;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -78,6 +79,7 @@ class WitnessTest {
 
     @ParameterizedTest
     @EnumSource
+    @Slow
     void withoutARollbackTwoDisksHoldEveryReceipt(Design design) {
         assertThat(gaps(design, false)).isEmpty();
     }

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,7 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     @Test
+    @Slow
     void aWindowThatIsTooLargeHasItsFirstRowsAndIsNotFinal() throws Exception {
         CompiledQuery query = compile(MANY_GROUPS);
         List<Answer> parts = partsOf(query, 200_000);
@@ -80,6 +82,7 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     @Test
+    @Slow
     void aWindowThatHasGrownTooLargeNeverRegresses() throws Exception {
         CompiledQuery query = compile(MANY_GROUPS);
         List<Answer> flooded = partsOf(query, 200_000);
@@ -99,6 +102,7 @@ class OuterEvaluatorTest implements ResultStore {
     }
 
     @Test
+    @Slow
     void aWindowThatAlwaysFailsKeepsNoLaterOneFromItsFinal() throws Exception {
         CompiledQuery query = compile(MANY_GROUPS);
         List<Answer> costly = partsOf(query, 50_000);

@@ -1,5 +1,6 @@
 package skycube.site.ingest;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,7 @@ class LineFuzzTest {
     }
 
     @Test
+    @Slow
     void bothReadersAgreeOnGoodLinesWithAFewBytesChanged() throws BodyException {
         var random = new SplittableRandom(1);
         int rounds = Integer.getInteger("mutations", 200_000);

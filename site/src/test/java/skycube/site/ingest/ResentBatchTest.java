@@ -1,5 +1,6 @@
 package skycube.site.ingest;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +57,7 @@ class ResentBatchTest {
     }
 
     @Test
+    @Slow
     void thousandsOfBadBatchesRefuseNobodyAndChangeNoReceiptThoughLinesBecomeValidOrTooOld() throws IOException {
         String lines =
                 String.join("\n", (at(NOW - 6 * DAY) + "\n").repeat(2_000) + BAD, at(NOW + DAY), at(NOW - 8 * DAY));

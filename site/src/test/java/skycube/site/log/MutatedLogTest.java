@@ -1,5 +1,6 @@
 package skycube.site.log;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,7 @@ class MutatedLogTest {
     Path folder;
 
     @Test
+    @Slow
     void whateverTheLeaderAcceptsCanBeAppliedReadAndCheckpointed() throws IOException {
         int accepted = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -100,6 +102,7 @@ class MutatedLogTest {
     }
 
     @Test
+    @Slow
     void aCheckpointCountsAsDamagedOrCanBeBuiltOn() throws IOException {
         byte[] sound = nodeWithHistory("sound").checkpoint();
         int loaded = 0;

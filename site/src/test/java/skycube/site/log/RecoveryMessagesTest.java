@@ -1,5 +1,6 @@
 package skycube.site.log;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ class RecoveryMessagesTest {
 
     @ParameterizedTest(name = "its own certificate is refused: {0}")
     @ValueSource(booleans = {false, true})
+    @Slow
     void aNodeThatIsLockedOutByACertificateSuggestsNoLossOfData(boolean isOwnRefused, @TempDir Path folder)
             throws Exception {
         TestKeys present = TestKeys.load(TestKeys.make(folder.resolve("present.p12")));

@@ -1,5 +1,6 @@
 package skycube.site.uplink;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -41,6 +42,7 @@ final class SlowFeedTest {
     private long millisPerReport;
 
     @Test
+    @Slow
     void everyViewStaysFreshEnoughToLeaveTheLinkAndTheHubsTheirTime() {
         var demands = new TreeMap<Long, List<ViewDemand>>();
         for (View view : List.of(CHEAP, FLOODED.getFirst(), FLOODED.getLast())) {

@@ -1,5 +1,6 @@
 package skycube.site.uplink;
 
+import skycube.testing.Slow;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,7 @@ final class WithheldTotalsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
+    @Slow
     void groupsComeOutWholeAndBoundsHoldWhereverTheyAreKept(int seed) {
         var random = new SplittableRandom(seed);
         for (int step = 0; step < 60; step++) {
@@ -71,6 +73,7 @@ final class WithheldTotalsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
+    @Slow
     void alsoIfTheTimeToMergeThemRunsOutAtAnyMoment(int seed) {
         var random = new SplittableRandom(seed);
         int mostDeferred = 0;

@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -44,6 +45,7 @@ class BadDiskTest {
     }
 
     @Test
+    @Slow
     void everyFlippedBitAndEveryTruncationIsFoundAndMended() {
         byte[] intact = HexFormat.of().parseHex(SAMPLE);
         var damaged = new ArrayList<byte[]>();

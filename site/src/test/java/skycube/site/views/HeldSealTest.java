@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -60,6 +61,7 @@ class HeldSealTest {
     }
 
     @Test
+    @Slow
     void withoutRoomOnTheDiskTheOldestAreGivenUpAndThePresentStaysAtHand() {
         hasDiskRoom = false;
         hold();
@@ -73,6 +75,7 @@ class HeldSealTest {
     }
 
     @Test
+    @Slow
     void aRestartedNodeReportsBeforeItHasScannedTheOldSlicesAndScansEachOnceForAllViews() {
         hold();
         restartUntilReady();

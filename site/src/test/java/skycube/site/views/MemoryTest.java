@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -39,6 +40,7 @@ class MemoryTest {
     }
 
     @Test
+    @Slow
     void aFloodOfKeysOverTenMinutesOfFutureStaysWithinTheBound() {
         for (int batch = 0; batch < 120; batch++) {
             rig.add(draws.flood(1_000, START + batch % 40 * 15_000));
@@ -60,6 +62,7 @@ class MemoryTest {
     }
 
     @Test
+    @Slow
     void soItIsIfTheViewsDifferOnlyInTheirMeasures() {
         View plain = Draws.speedBy(Filter.all(), "domain", "path");
         assertHandedOverInParts(filters(80)

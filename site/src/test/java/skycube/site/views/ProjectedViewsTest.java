@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +42,7 @@ class ProjectedViewsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void loadsAndSplitsAgreeWithTheRecords(long seed) {
         draws = new Draws(new SplittableRandom(seed));
         List<View> views = Stream.generate(this::randomView).limit(5).toList();

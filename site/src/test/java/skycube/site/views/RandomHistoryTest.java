@@ -83,6 +83,7 @@ class RandomHistoryTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    @Slow
     void soTheyDoOnRealThreadsAndFiles(long seed, @TempDir Path folder) throws IOException {
         var threads = Executors.newCachedThreadPool();
         var phaser = new Phaser(1);

@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 import static skycube.site.views.ThreeCubes.HOUR;
@@ -25,6 +26,7 @@ class RandomRetentionTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    @Slow
     void everyNodeStillAnswersForEveryMinute(int seed) {
         var random = new SplittableRandom(seed);
         for (int edit = 0; edit < 6; edit++) {

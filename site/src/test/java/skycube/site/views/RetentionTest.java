@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.site.views.Rig.START;
@@ -114,6 +115,7 @@ class RetentionTest {
     }
 
     @Test
+    @Slow
     void diskAndMemoryLevelOff() {
         rig.cube.keep(Set.of(BY_DOMAIN, Draws.speedBy(Filter.all(), "path")));
         live(4 * DAY);
@@ -130,6 +132,7 @@ class RetentionTest {
     }
 
     @Test
+    @Slow
     void aSealCostsTheSameHoweverManyFilesTheRollUpHas() {
         rig.retention = new Retention(RECORDS_KEPT, 7 * DAY, 400 * DAY);
         live(4 * HOUR);

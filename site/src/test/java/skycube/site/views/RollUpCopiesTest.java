@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 import static skycube.site.views.ThreeCubes.HOUR;
@@ -41,6 +42,7 @@ class RollUpCopiesTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @Slow
     void itSurvivesAnyNumberOfLostDisksOneAtATime(int seed) throws IOException {
         var random = new SplittableRandom(seed);
         var backups = Stream.generate(MemoryPaneStore::new).limit(3).toList();
@@ -209,6 +211,7 @@ class RollUpCopiesTest {
     }
 
     @Test
+    @Slow
     void damageThatNobodyReadsIsRepairedWithinADayAndADeletedFileWithinAMinute() throws IOException {
         site.live(HOUR + 10 * MINUTE);
         var hour = new Span(START, START + HOUR);

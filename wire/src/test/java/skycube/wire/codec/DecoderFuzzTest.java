@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -43,6 +44,7 @@ final class DecoderFuzzTest {
 
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "15m")
+    @Slow
     void anyBytesAreDecodedOrRefusedAsCorrupt(byte[] input) {
         decodeOrRefuse(input, MEMORY_BYTES, false);
     }

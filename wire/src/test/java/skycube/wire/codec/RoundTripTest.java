@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -25,12 +26,14 @@ final class RoundTripTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void anyReportArrivesAsItWasSent(int seed) {
         sendRandomFrames(new LearningCodec(), seed);
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void bothEndsForgetAlikeWhenMemoryIsShort(int seed) {
         sendRandomFrames(new LearningCodec(1L << 8 + seed % 12), seed);
     }

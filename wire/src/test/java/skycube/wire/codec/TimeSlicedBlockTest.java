@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.cube.Column.Type.INTEGER;
 import static skycube.cube.Column.Type.TEXT;
@@ -23,6 +24,7 @@ final class TimeSlicedBlockTest {
 
     @ParameterizedTest(name = "steps of {0} ms, {1} of the records late")
     @CsvSource({"60000, 0", "5000, 0", "60000, 0.001"})
+    @Slow
     void aTimeKeyThatDividesNoRefreshCostsNextToNothing(long step, double lateShare) {
         double without = bytes(Tables.SUMS, step, lateShare);
 

@@ -104,6 +104,7 @@ final class LargeFinalBuilderTest {
     /** An answer's part holds 2,048 rows, and the merge takes 16,384 at a time, in ranges of about 260,000. */
     @ParameterizedTest(name = "{0} groups")
     @ValueSource(ints = {2, 511, 512, 513, 1_024, 2_048, 2_049, 65_535, 65_536, 65_537, 131_072, 300_000})
+    @Slow
     void theAnswerIsThatOfThePlainRecords(int groups) {
         List<Hit> head = someOf(hits(groups), 0.1);
         List<Hit> everyGroup = hits(groups);
@@ -135,6 +136,7 @@ final class LargeFinalBuilderTest {
                 "site, domain",
                 "domain, region ORDER BY region DESC, sum(bytes)"
             })
+    @Slow
     void anyPlanGivesFromTailsWhatItGivesFromMemory(String rest) {
         PendingAnswer asked = pendingOf(rest);
         Plan plan = asked.sharedPlan().plan();

@@ -1,5 +1,6 @@
 package skycube.site.log.raft;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ class LeaderHangUpWatchTest {
     Path folder;
 
     @Test
+    @Slow
     void aFollowerStandsOnceItsLeaderHasHungUpUnlessThatDialsAgain() throws Exception {
         try (LoneFollower node = startFollower()) {
             LoneFollower.Feed first = node.feed().send(0, 0);

@@ -1,5 +1,6 @@
 package skycube.site.log.raft;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +29,7 @@ class LogPortShutdownTest {
 
     /** The moment cannot be chosen, so it is tried often. */
     @Test
+    @Slow
     void thePortClosesThoughHandshakesAreJustEnding() throws Exception {
         TestKeys keys = TestKeys.load(TestKeys.make(folder.resolve("keys.p12")));
         var tls = new NodeTls(keys.keys(), keys.trust());

@@ -1,5 +1,6 @@
 package skycube.site.log.state;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -117,6 +118,7 @@ class LogStateTest {
     }
 
     @Test
+    @Slow
     void atTheBoundOnlyNewProducersAreRefusedAndNoneIsForgotten() {
         var context = new ParseContext(START, 0);
         for (int name = 0; name < ProducerDeduplicationTable.MAX_NAMES; name++) {

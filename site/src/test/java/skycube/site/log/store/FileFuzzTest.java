@@ -1,5 +1,6 @@
 package skycube.site.log.store;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -63,6 +64,7 @@ class FileFuzzTest {
 
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "3m")
+    @Slow
     void anyBytesAreReadOrCalledCorrupt(byte[] bytes) throws IOException {
         try {
             switch (bytes.length < 4 ? 0 : bytes[3]) {

@@ -1,5 +1,6 @@
 package skycube.site.log.store;
 
+import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,7 @@ class SegmentSorterTest extends SegmentFixture {
 
     @ParameterizedTest(name = "groups of {0} bytes")
     @ValueSource(longs = {60_000, 10_000_000})
+    @Slow
     void sortedFilesGiveEveryBatchAndEveryRecordAsItWasSaved(long groupBytes) throws IOException {
         addBatches(150);
         var node = new Node("a").catchUp().checkpoint();
