@@ -22,7 +22,10 @@ import skycube.wire.GuardedEndpoint;
  */
 public final class LinkLoop implements AutoCloseable {
     private static final long POLL_MILLIS = 50;
-    /** So that polling and sending get their share however much arrives. */
+    /**
+     * So that polling and sending get their share however much arrives. After a long poll, what has arrived gets up to half as long, or a busy
+     * endpoint would never get through it.
+     */
     private static final long MAX_TURN_MILLIS = 20;
 
     /**
@@ -48,6 +51,8 @@ public final class LinkLoop implements AutoCloseable {
     private volatile boolean closed;
     private volatile long turnBeganAt = Now.LONG_AGO;
     private @Nullable Thread thread;
+    /** What the last poll took. */
+    private long pollMillis;
 
     /** An exception on this loop stops the process, unless {@link GuardedEndpoint} confines it. */
     public LinkLoop() {
@@ -134,7 +139,7 @@ public final class LinkLoop implements AutoCloseable {
             event.happen(endpoint, now);
             events.charge(System.nanoTime() - startNanos);
             now = SystemClock.now();
-            event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll(0) : null;
+            event = now.since(began.elapsed()) < Math.max(MAX_TURN_MILLIS, pollMillis / 2) ? events.poll(0) : null;
             if (event == null && now.elapsed() < pollAt) {
                 long idleSince = now.elapsed();
                 event = events.poll(pollAt - idleSince);
@@ -143,6 +148,7 @@ public final class LinkLoop implements AutoCloseable {
             }
         }
         endpoint.poll(now);
+        pollMillis = SystemClock.elapsed() - now.elapsed();
         if (!unflushed.isEmpty()) {
             SpillChecks.beforeOutput();
         }
