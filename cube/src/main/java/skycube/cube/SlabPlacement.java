@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link
- * SpillFiles}, and so do medium ones once the heap is half full. If neither has room, it throws a {@link
+ * SpillFiles}, and so do medium ones once the heap is half full, or has under 4 GB left if it is large. If neither has room, it throws a {@link
  * SpillFiles.NoRoomException}. The table that wanted the slab is then half changed, and must be thrown away.
  */
 public final class SlabPlacement {
@@ -29,10 +29,16 @@ public final class SlabPlacement {
 
     private static final long MAX_ARRAY_BYTES = 1 << 30;
 
+    /** A larger heap needs no more room to spare than one of this size. */
+    private static final double AMPLE_HEAP_BYTES = 8L << 30;
+
+    private static final double SPARED_PART =
+            Math.min(1, AMPLE_HEAP_BYTES / Runtime.getRuntime().maxMemory());
+
     /** With more of the heap in use, middling slabs spill. */
-    private static final double TIGHT_SHARE = 1.0 / 2;
+    private static final double TIGHT_SHARE = 1 - SPARED_PART / 2;
     /** With more in use, a slab that cannot spill is refused. The figure counts old garbage, so what is truly free is more. */
-    private static final double FULL_SHARE = 2.0 / 3;
+    private static final double FULL_SHARE = 1 - SPARED_PART / 3;
 
     private static final SlabPlacement USUAL =
             new SlabPlacement(bytes -> mapIfLarge(bytes, SpillFiles.inUse(), SlabPlacement::isHeapFullerThan));

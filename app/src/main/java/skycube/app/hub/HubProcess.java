@@ -122,7 +122,7 @@ record HubProcess(HttpServer http) {
                 new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
-                HeapShare.WINDOW_TOTALS.ofThisProcess() / 2,
+                HeapShare.WINDOW_TOTALS.ofThisProcess(),
                 HubCapacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(node.isFromFirstRelease()),
                 wakingUp(loop, threadsNamed("decoder-")),
