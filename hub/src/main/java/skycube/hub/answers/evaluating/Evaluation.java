@@ -71,6 +71,7 @@ public final class Evaluation {
     private final List<String> withoutRecords;
     private final long[] totals;
     private final long cells;
+    private final long groupCells;
 
     /** The sites send all of a bundle unasked, so its members steer nothing. */
     private final boolean isBundled;
@@ -102,6 +103,7 @@ public final class Evaluation {
         totals = OpenWindowSteering.totalsOf(plan, isBundled ? List.of() : windowSites.contributions());
         withoutRecords = slice.map(rows -> rows.withoutRecords(windowSites.contributions()))
                 .orElseGet(windowSites::withoutRecords);
+        groupCells = evidence.groups().keys().size() * (rollups.isPresent() ? 8L : 4L);
         cells = isBundled ? 0 : keys.size() * (rollups.isPresent() ? 4L : 2L) + summary.cells();
     }
 
@@ -135,8 +137,9 @@ public final class Evaluation {
         return summary.isPressed();
     }
 
+    /** Whether {@link #conclude} is. That goes through the groups, however many sites have sent each. */
     boolean isCheap() {
-        return workMillis() <= EvaluationQueue.CHEAP_MILLIS;
+        return groupCells / CELLS_PER_MILLISECOND <= EvaluationQueue.CHEAP_MILLIS;
     }
 
     /** Any one thread at a time may call it. Only the first call does the work. */

@@ -51,8 +51,8 @@ public final class EvaluationPolicy {
         if (pending.window().end() <= hub.time()) {
             return areSealsComing(pending, hub) ? Urgency.NONE : Urgency.ANSWER;
         }
-        boolean steers = !(pending.sharedPlan().plan().listsAll() || pending.isBundled())
-                || isPartlySent(ledger.snapshotOf(pending.windowId()));
+        boolean steers = !pending.isBundled()
+                && (!pending.sharedPlan().plan().listsAll() || isPartlySent(ledger.snapshotOf(pending.windowId())));
         return steers ? Urgency.STEERING : Urgency.NONE;
     }
 

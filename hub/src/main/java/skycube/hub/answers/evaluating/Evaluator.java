@@ -100,9 +100,9 @@ public final class Evaluator {
     /** Begins on as many of the queued windows as one turn has time for. */
     public void evaluate(HubKnowledge hub) {
         var chosen = new ArrayList<PendingAnswer>();
-        live.takeInto(chosen, inBackground < COSTLY_AT_ONCE);
-        unwatched.takeInto(chosen, inBackground < COSTLY_AT_ONCE);
-        old.takeInto(chosen, inBackground < COSTLY_AT_ONCE);
+        live.takeInto(chosen, inBackground < COSTLY_AT_ONCE, hub.now());
+        unwatched.takeInto(chosen, inBackground < COSTLY_AT_ONCE, hub.now());
+        old.takeInto(chosen, inBackground < COSTLY_AT_ONCE, hub.now());
         if (!chosen.isEmpty()) {
             budget.reclaim();
             var whole = new ArrayList<PendingAnswer>();
