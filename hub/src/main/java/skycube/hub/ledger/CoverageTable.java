@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -20,6 +21,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.hub.model.WorkerPool;
 
 /**
  * Holds the {@link SiteViewCoverage} of every view at every site. A frame moves thousands of views to a few new coverages, so the table is stored
@@ -125,7 +127,7 @@ final class CoverageTable {
     }
 
     /** Drops the marks that say nothing of any unfinished window, and the views that no query needs and a site has abandoned. */
-    void tidy(LongFunction<List<WindowSeries>> unfinished) {
+    void tidy(LongFunction<List<WindowSeries>> unfinished, WorkerPool workerPool) {
         var byNeed = new LinkedHashMap<List<WindowSeries>, List<ViewCoverage>>();
         for (ViewCoverage row : rows().toList()) {
             List<WindowSeries> needed = unfinished.apply(row.view);
@@ -134,11 +136,9 @@ final class CoverageTable {
                 byNeed.computeIfAbsent(needed, _ -> new ArrayList<>()).add(row);
             }
         }
-        for (int site = 0; site < sites.size(); site++) {
-            for (var alike : byNeed.entrySet()) {
-                tidy(site, alike.getValue(), alike.getKey());
-            }
-        }
+        workerPool.forEach(
+                IntStream.range(0, byNeed.isEmpty() ? 0 : sites.size()).boxed().toList(),
+                site -> byNeed.forEach((needed, rows) -> tidy(site, rows, needed)));
         for (ViewCoverage row : rows().filter(ViewCoverage::isEmpty).toList()) {
             byView.remove(row.view);
             byNumber.set(row.number, null);

@@ -32,6 +32,8 @@ final class ViewReportApplier {
     /** Windows in which a site's totals are larger are rewritten one after the other. */
     private static final long SMALL_SITE_TOTALS_BYTES = 1 << 20;
 
+    private static final long FEW_CELLS = 100;
+
     /** What all views' parts of one commit share. */
     record Shared(
             WindowCache windowCache,
@@ -53,6 +55,7 @@ final class ViewReportApplier {
     private final Set<Span> pressed = new HashSet<>();
 
     private final List<WindowId> grown = new ArrayList<>();
+    private boolean isSmall = true;
     private boolean hasStatuses;
     private int mostKeys;
 
@@ -62,7 +65,15 @@ final class ViewReportApplier {
     }
 
     void add(ReportInCommit report) {
+        if (reports.isEmpty() && !report.report.blocks().isEmpty()) {
+            isSmall = report.report.blocks().getFirst().content().cells() <= FEW_CELLS;
+        }
         reports.add(report);
+    }
+
+    /** It goes by the first report alone. */
+    boolean isSmall() {
+        return isSmall;
     }
 
     List<News> apply() {

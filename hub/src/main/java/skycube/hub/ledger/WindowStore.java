@@ -3,6 +3,7 @@ package skycube.hub.ledger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -267,7 +268,7 @@ public final class WindowStore {
             Now now) {
         AtomicWrite changes = beginDiscarding();
         windowCache.trim(memoryBytes, now);
-        coverage.tidy(unfinished);
+        coverage.tidy(unfinished, workerPool);
         coverage.save(changes);
         for (WindowId id : windowCache.unusedFor(LINGER_MILLIS, isNeeded)) {
             budget.onDiscarded(id);
@@ -328,7 +329,10 @@ public final class WindowStore {
             ReportInCommit.moveCoverage(site.getValue(), coverage);
             coverage.save(site.getKey(), shared.changes());
         });
-        return List.copyOf(appliers.values());
+        // The largest begin first, so that no thread is left alone with one at the end.
+        return appliers.values().stream()
+                .sorted(Comparator.comparing(ViewReportApplier::isSmall))
+                .toList();
     }
 
     private Optional<String> siteThatCovers(WindowId id, BiPredicate<String, Span> hasLeftBy) {
