@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.testing.Slow;
 
 class DuckDbPoolTest {
     private static final String ENDLESS = "SELECT sum(hash(range)) FROM range(1000000000000)";
@@ -128,7 +127,6 @@ class DuckDbPoolTest {
                 "SELECT count(DISTINCT range) FROM range(1000000000)",
                 "FROM range(1000000)"
             })
-    @Slow
     void greedIsStoppedAndCostsNoOtherSession(String sql) throws Exception {
         try (var bystander = open()) {
             assertThat(failure(sql).kind()).isEqualTo(TOO_LARGE);
@@ -138,7 +136,6 @@ class DuckDbPoolTest {
 
     /** Each statement fits into a new child. What the first two leave mapped would not let the third fit. */
     @Test
-    @Slow
     void theMemoryOfEarlierSessionsDoesNotCountAgainstTheNext() throws Exception {
         try (var pool = new DuckDbPool(DuckDbPool.Limits.of(1))) {
             for (String sql : List.of(
@@ -169,7 +166,6 @@ class DuckDbPoolTest {
     }
 
     @Test
-    @Slow
     void aPoolWhoseChildrenAreAllBusySaysSo() throws Exception {
         try (var _ = open();
                 var _ = open()) {
