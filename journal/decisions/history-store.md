@@ -53,9 +53,11 @@ Migration is no code of its own: an earlier release's hours lack the mark that t
 | batches of 512 KB, and a young generation of 128 MB in the large child | a sum over all 5.6 s | 2.9 s; Parquet takes 0.7 s |
 | huge pages for DuckDB's allocator | 19% of billing in the kernel | 19%. Removed |
 
+A planted bug that reverses an archived window's rows fails all eight odd seeds of 1 to 16, so the simulator's faults do meet archives.
+
 ## What is left
 
-- **Billing takes 1.6 to 2 times Parquet's time, against a goal of 1.5.** A profile gives decoding 5% of the child, and DuckDB 70%. The likely causes were not separated: sums are HUGEINT here and BIGINT in the
+- **Billing takes 1.6 to 2 times Parquet's time, against a goal of 1.5.** On ten days it took 1.2 to 1.5 times. A profile gives decoding 5% of the child, and DuckDB 70%. The likely causes were not separated: sums are HUGEINT here and BIGINT in the
   files, texts arrive flat, and each large scan has a fresh process.
 - A scan of no columns takes 45 µs for each vector. The profile suggests that the driver attaches its thread to the JVM for each call.
 - Archives are copied in bulk, but the recovery then still looks up each window, 2,048 in a turn.
