@@ -43,6 +43,27 @@ So no frame is built until a cut has reached the position that the log had at th
 
 **The panes keep their version.** Bounds are a further row in the directory, under an id that no view has. An earlier release ignores it, and a pane without it is surveyed as before, as are the open slices.
 
+## What it gained
+
+**Neither aim is met. The 15 s now held in all twelve kills, and the last release missed them in all six flooded ones.**
+
+```
+bin/skycube failover --kills 2 --follow 100 --audit 50+20 --settle 50 [--flood] [--project ../beba6a27]
+```
+
+Three runs on a quiet machine, at 200,000 records a second. The four clusters ran side by side, not in turn, each with its hubs and load on eight cores, which were swapped between runs. Both kills are at the worst
+phase. A time limit ended the audits, so **these runs' values were not checked**; smaller runs and the simulator checked them.
+
+| | beba6a27 | e52d7e51 |
+| --- | ---: | ---: |
+| stalest answer, calm, s | 13.5 to 14.7 | 11.3 to 12.7 |
+| in a flood | 15.6 to 16.6 | 12.9 to 14.4 |
+| slowest receipt, s | 1.5 to 1.7 | **2.3 to 2.9** |
+| site CPU-s per million records over the whole run, calm; flooded | 9.4 to 10.4; 11.8 to 13.0 | **13.2 to 14.4; 15.8 to 18.1** |
+
+The last two rows are worse. The likely causes are that loading ahead competes with the election on shared cores, and that rehearsals, at a new process each time, fill much of so short a run. Neither was isolated, and e52d7e51 has
+the round's other changes too. The stalest answer was nearly always the listing of all domains, 4 to 6 s after the chain began. Trace that next, on quiet cores.
+
 ## What was not built
 
 | option | why not |
