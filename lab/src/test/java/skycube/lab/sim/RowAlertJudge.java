@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,6 +79,10 @@ final class RowAlertJudge implements AlertingHub.Witness {
     private final Map<String, Integer> rates;
     private final Map<String, List<Offer>> offers = new HashMap<>();
     private final Set<Group> groups = new HashSet<>();
+
+    /** By group, the end of the oldest window that can have resolved its last alert. */
+    private final Map<Group, Long> resolvedBy = new HashMap<>();
+
     private long servesSince = Long.MAX_VALUE;
 
     /** @param rates by site, its records a second. The site sN is in the region rM, where M is half of N */
@@ -93,6 +98,7 @@ final class RowAlertJudge implements AlertingHub.Witness {
     @Override
     public void onStart(boolean hasWholeDisk) {
         firing = Map.of();
+        resolvedBy.clear();
         servesSince = Long.MAX_VALUE;
     }
 
@@ -138,6 +144,9 @@ final class RowAlertJudge implements AlertingHub.Witness {
         assertThat(reasons)
                 .as(() -> explain("a reason for " + alert, group, alert.trueUntil()))
                 .isNotEmpty();
+        assertThat(alert.trueUntil())
+                .as(() -> explain("the window that revives " + alert, group, alert.trueUntil()))
+                .isGreaterThan(resolvedBy.getOrDefault(group, Long.MIN_VALUE));
         if (rules.get(group.rule).tolerance > 0
                 && offersOf(group, alert.trueUntil())
                         .allMatch(offer -> !missingOf(group, offer).isEmpty())) {
@@ -150,13 +159,16 @@ final class RowAlertJudge implements AlertingHub.Witness {
         offersOf(group, alert.trueUntil())
                 .filter(offer -> offer.end() == alert.trueUntil() && offer.sure.contains(group.key))
                 .forEach(offer -> holders.removeAll(offer.answer.missing()));
-        boolean isProved = offersOf(group, alert.trueUntil())
+        OptionalLong proof = offersOf(group, alert.trueUntil())
                 .filter(offer -> !offer.listed.contains(group.key) && offer.answer.unlisted() == null)
-                .anyMatch(offer ->
-                        covers(group, offer, rules.get(group.rule).hasUpperLimit ? sitesOf(group) : holders, SLACK));
-        assertThat(isProved)
+                .filter(offer ->
+                        covers(group, offer, rules.get(group.rule).hasUpperLimit ? sitesOf(group) : holders, SLACK))
+                .mapToLong(Offer::end)
+                .min();
+        assertThat(proof)
                 .as(() -> explain("a proof of the end of " + alert, group, alert.trueUntil()))
-                .isTrue();
+                .isPresent();
+        resolvedBy.put(group, proof.getAsLong());
     }
 
     private void requireNewestVerdicts() {
@@ -198,7 +210,11 @@ final class RowAlertJudge implements AlertingHub.Witness {
                         && !missingOf(group, offer).isEmpty());
         // An older window that comes late pages for its incident, until the next window has ended.
         boolean hasLatePage = !hasRow
-                && offersOf(group, 0)
+                && firing.get(group) instanceof Alert page
+                && offersOf(group, page.trueUntil())
+                        .filter(offer -> offer.end() == page.trueUntil() && isTrue(group, offer, 1 / SLACK))
+                        .allMatch(offer -> offer.at >= newest.at - ACTS_MILLIS)
+                && offersOf(group, page.trueUntil())
                         .anyMatch(offer -> offer.end() < newest.end()
                                 && offer.at >= newest.at - ACTS_MILLIS
                                 && offer.complete().size() >= newest.complete().size()
