@@ -31,7 +31,8 @@ public final class DryRunFrameScheduler {
                 real.memoryBytes(),
                 new OutboxBudget(2 * real.memoryBytes(), real::memoryBytes),
                 real.clock());
-        scheduler = new FrameScheduler(parts, now);
+        // No hub reads these frames, so they can have the newest format.
+        scheduler = new FrameScheduler(parts, parts.layout()::schema, _ -> true, now);
         scheduler.demand(ChainSender.byView(demands), now);
     }
 

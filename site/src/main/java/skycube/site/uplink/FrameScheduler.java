@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Now;
@@ -72,6 +73,7 @@ final class FrameScheduler implements FrameSource {
 
     private final Uplink.Parts parts;
     private final Supplier<Schema> presentSchema;
+    private final Predicate<Feature> isOn;
 
     private final WorkTimer timer;
     private final ViewReporterSet channels = new ViewReporterSet();
@@ -114,7 +116,20 @@ final class FrameScheduler implements FrameSource {
     }
 
     FrameScheduler(Uplink.Parts parts, Supplier<Schema> presentSchema, Now now) {
+        this(
+                parts,
+                presentSchema,
+                feature -> parts.catalog()
+                        .catalog()
+                        .fleet()
+                        .filter(feature::isOnIn)
+                        .isPresent(),
+                now);
+    }
+
+    FrameScheduler(Uplink.Parts parts, Supplier<Schema> presentSchema, Predicate<Feature> isOn, Now now) {
         this.presentSchema = presentSchema;
+        this.isOn = isOn;
         this.parts = parts;
         admission = new WindowLoadAdmission(parts.outboxes(), parts.memoryBytes());
         encoder = parts.codec().encoder();
@@ -276,11 +291,7 @@ final class FrameScheduler implements FrameSource {
             beginRound(bytesPerSecond, now);
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
-        if (parts.catalog()
-                .catalog()
-                .fleet()
-                .filter(Feature.SYMBOL_STREAMS::isOnIn)
-                .isPresent()) {
+        if (isOn.test(Feature.SYMBOL_STREAMS)) {
             encoder.allowSymbolStreams();
         }
         var draft = new FrameDraft(encoder, timer, number, maxBytes, bytesPerSecond);

@@ -1,6 +1,5 @@
 package skycube.site.ingest;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.formats.JsonGrammar;
 import skycube.site.SiteTime;
+import skycube.testing.Slow;
 
 /**
  * The fast reader and Jackson must give every line the same verdict and the same values. With {@code JAZZER_FUZZ=1}

@@ -1,6 +1,5 @@
 package skycube.site.ingest;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +35,7 @@ import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.OutcomeCodec;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.SignedEntry;

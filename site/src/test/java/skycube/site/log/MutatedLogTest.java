@@ -1,6 +1,5 @@
 package skycube.site.log;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +33,7 @@ import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;

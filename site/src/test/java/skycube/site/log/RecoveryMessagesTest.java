@@ -1,6 +1,5 @@
 package skycube.site.log;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import skycube.site.log.port.LogPort;
 import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.state.SiteClock;
+import skycube.testing.Slow;
 import skycube.wire.LogHistory;
 
 @Timeout(120)

@@ -1,6 +1,5 @@
 package skycube.site.uplink;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -22,6 +21,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
+import skycube.testing.Slow;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 

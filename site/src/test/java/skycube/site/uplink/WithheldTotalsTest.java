@@ -1,6 +1,5 @@
 package skycube.site.uplink;
 
-import skycube.testing.Slow;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import skycube.cube.KeyedTotals;
 import skycube.cube.PartialTotals;
 import skycube.cube.Schema;
 import skycube.cube.ViewShape;
+import skycube.testing.Slow;
 import skycube.wire.ProportionalLimit;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Withheld;

@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -22,6 +21,7 @@ import skycube.cube.RangeSplit;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.testing.Slow;
 
 class BadDiskTest {
     private static final View VIEW = Draws.speedBy(Filter.all(), "status_class");

@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.testing.Slow;
 
 /** Nothing is sealed for 15 minutes, whose totals are several times what the cube may keep on the heap. */
 class HeldSealTest {

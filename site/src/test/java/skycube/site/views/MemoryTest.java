@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
@@ -15,6 +14,7 @@ import skycube.cube.Filter;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.SliceAccumulator;
+import skycube.testing.Slow;
 
 /** Whatever the traffic and whoever fails to listen, the cube holds no more than it was given, and stays right. */
 class MemoryTest {

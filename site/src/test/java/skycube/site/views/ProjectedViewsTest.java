@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import skycube.cube.ScalarExpression;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
+import skycube.testing.Slow;
 
 /** Views with expressions, which the oracle works out for each record. */
 class ProjectedViewsTest {

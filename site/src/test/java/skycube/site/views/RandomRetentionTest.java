@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 import static skycube.site.views.ThreeCubes.HOUR;
@@ -17,6 +16,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 

@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.site.views.Rig.START;
@@ -22,6 +21,7 @@ import skycube.cube.aggregate.ViewDerivation;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.site.Allocations;
 import skycube.site.Retention;
+import skycube.testing.Slow;
 
 /** Days pass on the log's clock, and the log expires records as the real one does. */
 class RetentionTest {

@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 import static skycube.site.views.ThreeCubes.HOUR;
@@ -22,6 +21,7 @@ import skycube.cube.Span;
 import skycube.site.PaneCopySource;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
+import skycube.testing.Slow;
 
 class RollUpCopiesTest {
     private static final Span SECOND_MINUTE = new Span(START + MINUTE, START + 2 * MINUTE);

@@ -1,6 +1,5 @@
 package skycube.site.log.raft;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.site.log.TestKeys;
+import skycube.testing.Slow;
 
 /** Ratis's own timer is stopped here, so only the watch can make the follower stand. */
 class LeaderHangUpWatchTest {

@@ -1,6 +1,5 @@
 package skycube.site.log.raft;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import skycube.site.log.port.NodeTls;
 import skycube.site.log.port.PeerDialer;
 import skycube.site.log.port.RpcClient;
 import skycube.site.log.port.RpcServer;
+import skycube.testing.Slow;
 
 /** A node ends the connections to its log port whenever it adopts a checkpoint, while its peers go on dialling. */
 class LogPortShutdownTest {

@@ -1,6 +1,5 @@
 package skycube.site.log.state;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -24,6 +23,7 @@ import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.testing.Slow;
 import skycube.wire.LogHistory;
 
 class LogStateTest {

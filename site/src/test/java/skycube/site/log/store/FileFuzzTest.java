@@ -1,6 +1,5 @@
 package skycube.site.log.store;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -21,6 +20,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.log.state.CommandCodec;
 import skycube.site.log.state.MemoryRecords;
+import skycube.testing.Slow;
 
 /**
  * Any bytes are read or called corrupt, and nothing else happens. Checksums are mended first, or the search would never

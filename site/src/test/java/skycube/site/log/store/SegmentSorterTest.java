@@ -1,6 +1,5 @@
 package skycube.site.log.store;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import skycube.site.CommittedRecords;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.store.SegmentSorter.Step;
+import skycube.testing.Slow;
 
 /** Sorted files must answer as the plain ones did, whenever a node crashes and whatever is damaged. */
 class SegmentSorterTest extends SegmentFixture {
