@@ -1,10 +1,12 @@
 package skycube.app.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
 
@@ -34,18 +36,30 @@ public final class DrainCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
-        var reply = cluster.hubs()
-                .send(
-                        "POST",
-                        "/v1/sites/" + FailoverClient.encode(site) + "/drain",
-                        Json.object().put("for", duration),
-                        PATIENCE_MILLIS);
         terminal.print(
-                reply.json(),
+                askHubs(),
                 drain ->
                         "%s is drained until %s, and may be switched off. Windows that have already begun wait while it is off."
                                 .formatted(
                                         site,
                                         Instant.ofEpochMilli(drain.path("until").asLong())));
+    }
+
+    /** A hub that stops in the middle leaves the other to say that nothing has changed, which is true only of that other hub. */
+    private JsonNode askHubs() {
+        String path = "/v1/sites/" + FailoverClient.encode(site) + "/drain";
+        try {
+            return cluster.hubs()
+                    .send("POST", path, Json.object().put("for", duration), PATIENCE_MILLIS)
+                    .json();
+        } catch (CommandFailure failure) {
+            if (failure.exitCode() != CommandFailure.UNAVAILABLE) {
+                throw failure;
+            }
+            throw new CommandFailure(
+                    CommandFailure.UNAVAILABLE,
+                    "%s. If a hub stopped during the command, %s may refuse batches all the same. Its /health tells. Keep it running, and ask again"
+                            .formatted(failure.getMessage(), site));
+        }
     }
 }
