@@ -701,6 +701,7 @@
 - [A rule on a maximum or minimum paged on a window's first records](bugs/0.4.0/rule-on-extreme-pages-falsely.md)
 - [A sliding rule paged for a blip](bugs/0.4.0/sliding-rule-pages-falsely.md)
 - [An alert ended although a missing site had records in its row](bugs/0.4.0/records-sent-ahead-hold-no-alert.md)
+- [Silence ended a page when one dead producer followed another](bugs/0.4.0/one-dead-producer-after-another.md)
 
 ### clients and tests
 

@@ -55,7 +55,7 @@ site's backlog. Trusting that first count is no cure, since a producer's last er
 
 **Chosen:** the site says it. Its marks already show since when its seals have passed over that many producers, and it adds that time to its rate. A marked window ends an alert if
 that time is before the alert's first window. The hub's rules keep no state for it, so both hubs decide alike, also after a restart.
-The price is a window's length: with windows of an hour, a producer that died at five past holds an incident that began at twenty to.
+The marks proved too little for that, and [the leases give the time now](../bugs/0.4.0/one-dead-producer-after-another.md). The price is a window's length: with windows of an hour, a producer that died at five past holds an incident that began at twenty to.
 
 ## The dashboard
 

@@ -16,9 +16,10 @@ import skycube.wire.OverdueProducers;
  *
  * @param present how many are silent now
  * @param marks the time that was sealed without waiting for some of them, the oldest first
+ * @param overdue it is not stored, since it follows from the leases
  */
-public record SilentProducers(int present, List<Mark> marks) {
-    public static final SilentProducers NONE = new SilentProducers(0, List.of());
+public record SilentProducers(int present, List<Mark> marks, OverdueProducers overdue) {
+    public static final SilentProducers NONE = new SilentProducers(0, List.of(), OverdueProducers.NONE);
 
     /** Beyond this many, the two oldest marks become one, which also marks the time between them. */
     static final int MAX_MARKS = 10_000;
@@ -35,25 +36,10 @@ public record SilentProducers(int present, List<Mark> marks) {
         return most;
     }
 
-    /** Those that the seal of that time has passed over. A producer's marks begin with the slice in which it stopped, less the site's lateness. */
-    public OverdueProducers overdueAt(long sealedBefore, long latenessMillis) {
-        int count = markOf(new Span(sealedBefore - Span.SLICE_MILLIS, sealedBefore));
-        long from = sealedBefore;
-        for (Mark mark : marks.reversed()) {
-            if (mark.span.start() < from) {
-                if (mark.span.end() < from || mark.producers < count) {
-                    break;
-                }
-                from = mark.span.start();
-            }
-        }
-        return count == 0
-                ? OverdueProducers.NONE
-                : new OverdueProducers(count, from + Span.SLICE_MILLIS + latenessMillis);
-    }
-
-    public SilentProducers withPresent(int producers) {
-        return producers == present ? this : new SilentProducers(producers, marks);
+    public SilentProducers withPresent(int producers, OverdueProducers overdueOnes) {
+        return producers == present && overdueOnes.equals(overdue)
+                ? this
+                : new SilentProducers(producers, marks, overdueOnes);
     }
 
     /** The new mark must begin where the last has ended, or later. */
@@ -66,7 +52,7 @@ public record SilentProducers(int present, List<Mark> marks) {
         if (all.size() > MAX_MARKS) {
             all.addFirst(join(all.removeFirst(), all.removeFirst()));
         }
-        return new SilentProducers(present, List.copyOf(all));
+        return new SilentProducers(present, List.copyOf(all), overdue);
     }
 
     public void write(ByteWriter out) {
@@ -81,7 +67,8 @@ public record SilentProducers(int present, List<Mark> marks) {
     public static SilentProducers read(ByteReader in) {
         return new SilentProducers(
                 in.below(Integer.MAX_VALUE),
-                in.list(() -> new Mark(new Span(in.varint(), in.varint()), in.below(Integer.MAX_VALUE))));
+                in.list(() -> new Mark(new Span(in.varint(), in.varint()), in.below(Integer.MAX_VALUE))),
+                OverdueProducers.NONE);
     }
 
     private static Mark join(Mark earlier, Mark later) {

@@ -141,8 +141,12 @@ public final class Alerting {
         parts.outbox().onServing(time, returnDetector.onStatus(status, time, now), now);
         parts.outbox().setReach(HubReach.of(status, now));
         var fleet = FleetFacts.of(feed, status, time);
+        boolean hasOverdueChanged = !fleet.overdue().equals(view.fleet().overdue());
         view = new RuleEvaluationContext(
                 time - now.elapsed(), returnDetector.returnedAt(), feed.twinPresentSince(), fleet, false, false);
+        if (hasOverdueChanged) {
+            runners.values().forEach(RuleRunner::onOverdueProducers);
+        }
         feed.setPresentSince(returnDetector.presentSince());
         parts.outbox().sendRestoredNews(view.hasTwinCaughtUp(), now);
         for (SiteAlerts kind : SiteAlerts.values()) {

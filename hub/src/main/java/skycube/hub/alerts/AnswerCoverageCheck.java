@@ -103,6 +103,14 @@ final class AnswerCoverageCheck {
         return hub.fleet().overdue().getOrDefault(site, OverdueProducers.NONE);
     }
 
+    /** Whether a site has marked the window, and has yet to say which producers that was for. */
+    boolean hasUnexplainedMark() {
+        return answer.sites().stream()
+                .anyMatch(site -> site.complete()
+                        && site.silentProducers() > 0
+                        && overdueAt(site.site()).sealedBefore() < end());
+    }
+
     /** Whether the site holds its seals back for a producer. */
     boolean isWaitingForProducer(Answer.Coverage site) {
         return !site.complete()

@@ -91,7 +91,8 @@ final class RowCoverage {
                 && cleared.computeIfAbsent(holders, _ -> holders.stream().allMatch(this::hasSpoken))
                 && markedSites.stream()
                         .filter(site -> holders.contains(site.site()))
-                        .allMatch(site -> window.overdueAt(site.site()).explain(site.silentProducers(), trueFrom));
+                        .allMatch(site ->
+                                window.overdueAt(site.site()).explain(site.silentProducers(), window.end(), trueFrom));
     }
 
     private boolean hasSpoken(String name) {

@@ -23,6 +23,12 @@ record RuleEvaluationContext(
         return new RuleEvaluationContext(time, returnedAt, since, fleet, isCopy, isJudgedByTwin);
     }
 
+    /** For the answer that was once judged in that context. */
+    RuleEvaluationContext ofAnswerJudgedIn(RuleEvaluationContext earlier) {
+        return new RuleEvaluationContext(
+                time, returnedAt, twinPresentSince, fleet, earlier.isCopy, earlier.isJudgedByTwin);
+    }
+
     RuleEvaluationContext ofCopiedFinal() {
         return new RuleEvaluationContext(time, returnedAt, twinPresentSince, fleet, true, isJudgedByTwin);
     }

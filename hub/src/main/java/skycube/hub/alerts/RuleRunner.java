@@ -63,6 +63,7 @@ final class RuleRunner {
 
     private boolean hasRun;
     private volatile boolean isClosed;
+    private volatile boolean awaitsExplanation;
     private volatile OptionalLong resumesIn;
 
     /** Only the running task touches these two. The first task loads the state. */
@@ -210,6 +211,13 @@ final class RuleRunner {
         schedule();
     }
 
+    /** A site has said more of its overdue producers. */
+    void onOverdueProducers() {
+        if (awaitsExplanation) {
+            wake();
+        }
+    }
+
     /** The rule is deleted, which resolves its alerts. */
     void close() {
         isClosed = true;
@@ -264,8 +272,10 @@ final class RuleRunner {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             judge(answer, current, isCopy ? hub.ofCopiedFinal() : hub);
         } else {
+            current.judgeExplained(hub, parts.index().room());
             current.fireDue(hub.time());
         }
+        awaitsExplanation = current.awaitsExplanation();
         StoredRuleState stored = current.toStored();
         resumesIn = stored.resumesIn();
         if (stored.fingerprint() == savedFingerprint) {

@@ -20,11 +20,18 @@ import skycube.hub.model.Answer;
 final class RuleState {
     static final int MAX_ALERTS = 1_000;
 
+    private static final int MAX_UNEXPLAINED = 3;
+
+    private record Judged(Answer answer, RuleEvaluationContext hub) {}
+
     private final Rule rule;
     /** By the texts of their group columns, oldest first. */
     private final Map<List<String>, GroupAlert> alerts = new LinkedHashMap<>();
     /** By the end of each window since the newest that is settled, how many of its true rows have no alert. */
     private final TreeMap<Long, Integer> leftOut = new TreeMap<>();
+
+    /** By their ends, the newest windows with an {@linkplain AnswerCoverageCheck#hasUnexplainedMark unexplained mark}. The explanation comes a moment later. */
+    private final TreeMap<Long, Judged> unexplained = new TreeMap<>();
 
     private final ResolvedGroups resolved;
     /** The end of the newest window that it has been given, and the sites that this one waits for. */
@@ -60,6 +67,25 @@ final class RuleState {
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. For want of room it loses no true one, but for a group's second or later row. */
     void judge(Answer answer, RuleEvaluationContext hub, int room) {
+        unexplained.remove(answer.window().end());
+        judgeExplained(hub, room);
+        judgeOne(answer, hub, room);
+    }
+
+    boolean awaitsExplanation() {
+        return !unexplained.isEmpty();
+    }
+
+    /** Judges the windows with unexplained marks again, if a site has said more of its producers since. */
+    void judgeExplained(RuleEvaluationContext hub, int room) {
+        for (Judged earlier : List.copyOf(unexplained.values())) {
+            if (!earlier.hub.fleet().overdue().equals(hub.fleet().overdue())) {
+                judgeOne(earlier.answer, hub.ofAnswerJudgedIn(earlier.hub), room);
+            }
+        }
+    }
+
+    private void judgeOne(Answer answer, RuleEvaluationContext hub, int room) {
         var coverageCheck = new AnswerCoverageCheck(answer, rule, hub);
         if (!coverageCheck.needsCompleteWindow()) {
             judgeRows(answer, coverageCheck, _ -> true, hub, room);
@@ -72,6 +98,11 @@ final class RuleState {
             boolean mayWait = !answer.missing().isEmpty()
                     || answer.sites().stream().anyMatch(coverageCheck::isWaitingForProducer);
             waitingFor = mayWait ? awaitedSites(coverageCheck) : List.of();
+        }
+        boolean mayResolveLater = !alerts.isEmpty() && coverageCheck.hasUnexplainedMark();
+        unexplained.compute(coverageCheck.end(), (_, _) -> mayResolveLater ? new Judged(answer, hub) : null);
+        if (unexplained.size() > MAX_UNEXPLAINED) {
+            unexplained.pollFirstEntry();
         }
     }
 

@@ -85,7 +85,7 @@ class AbsentSitesTest {
 
     @Test
     void aProducerThatLastSentBeforeAnAlertsFirstWindowDoesNotHoldItEvenAfterARestart() {
-        overdue = new OverdueProducers(1, 10_000);
+        overdue = new OverdueProducers(1, 10_000, 100_000);
         judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
         state = new RuleState(
                 state.rule(),
@@ -97,15 +97,28 @@ class AbsentSitesTest {
     }
 
     @Test
+    void aMarkedWindowResolvesOnlyOnceItsSiteHasSaidWhoWasOverdueAtThatSeal() {
+        overdue = new OverdueProducers(1, 10_000, 25_000);
+        judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
+        judge(32, window(2).complete("a").silentProducerAt("b"));
+        assertThat(firing()).containsExactly("x");
+
+        overdue = overdue.asOf(30_000);
+        judge(34, window(3).silentProducersAt("b", 1, false));
+
+        assertThat(firing()).isEmpty();
+    }
+
+    @Test
     void aProducerThatFallsSilentDuringAnAlertHoldsItBesideOneThatWasSilentBefore() {
-        overdue = new OverdueProducers(1, 5_000);
+        overdue = new OverdueProducers(1, 5_000, 100_000);
         judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
         judge(23, window(2).silentProducersAt("b", 2, false).with("x"));
         judge(52, window(4).complete("a").silentProducersAt("b", 2, false));
         assertThat(state.waitingFor()).containsExactly("b");
 
         judge(62, window(5).complete("a").silentProducersAt("b", 2, true));
-        overdue = new OverdueProducers(2, 15_000);
+        overdue = new OverdueProducers(2, 15_000, 100_000);
         judge(72, window(6).complete("a").silentProducersAt("b", 2, true));
 
         assertThat(firing()).containsExactly("x");
@@ -113,7 +126,7 @@ class AbsentSitesTest {
 
     @Test
     void soDoesOneWhoseLastRecordsComeOnlyAfterAnOutage() {
-        overdue = new OverdueProducers(1, 15_000);
+        overdue = new OverdueProducers(1, 15_000, 100_000);
         judge(90, window(2).complete("a").silentProducerAt("b").with("x"));
         judge(90, window(1).complete("a").silentProducerAt("b").with("x"));
         judge(92, window(8).complete("a").silentProducerAt("b"));

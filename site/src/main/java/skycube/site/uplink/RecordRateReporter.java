@@ -12,14 +12,14 @@ final class RecordRateReporter {
     /** The hubs must know a site's share of the records within a minute. */
     private static final long REPORT_MILLIS = 20_000;
 
-    private static final long LOOK_MILLIS = 1_000;
+    private static final long LOOK_MILLIS = 250;
 
     private long lookedAt = Now.LONG_AGO;
     private long sentAt = Now.LONG_AGO;
     private int reports;
     private RecordRate told = new RecordRate(0, 0, 0, OverdueProducers.NONE);
 
-    /** Both hubs are told at once if the overdue producers change, since alerts wait for that, or if the rate rises by a quarter, as at a site that was idle. */
+    /** Both hubs are told of each seal that passes over producers, since alerts wait for that, and at once if the rate rises by a quarter, as at a site that was idle. */
     void poll(Uplink.Parts parts, List<HubConnection> hubs, Catalog catalog, Now now) {
         if (now.since(lookedAt) < LOOK_MILLIS
                 || catalog.fleet().filter(Feature.SITE_RATES::isOnIn).isEmpty()) {
@@ -30,8 +30,7 @@ final class RecordRateReporter {
         if (open.isEmpty() || !(parts.cube().recordRate(now.wall()).orElse(null) instanceof RecordRate rate)) {
             return;
         }
-        OverdueProducers overdue =
-                parts.cube().silence().overdueAt(rate.through(), parts.site().latenessMillis());
+        OverdueProducers overdue = parts.cube().silence().overdue().asOf(rate.through());
         boolean hasChanged = !overdue.equals(told.overdue()) || rate.recordsPerHour() > 1.25 * told.recordsPerHour();
         if (hasChanged || now.since(sentAt) >= REPORT_MILLIS) {
             (hasChanged ? open : List.of(open.get(Math.floorMod(reports++, open.size()))))

@@ -12,6 +12,7 @@ import skycube.cube.Span;
 import skycube.site.Lease;
 import skycube.site.LeaseRequest;
 import skycube.site.SilentProducers;
+import skycube.wire.OverdueProducers;
 
 /**
  * The producers' leases. There is one rule: a slice is not sealed until each lease has got past its end by the lateness,
@@ -124,9 +125,7 @@ final class Leases {
     void onServing(long clockMillis, long waitMillis) {
         wait.onServing(clockMillis, waitMillis);
         long silentBefore = Math.max(clockMillis - SILENT_AFTER_MILLIS, wait.runOutBefore());
-        silence = silence.withPresent(holds.headMap(silentBefore).values().stream()
-                .mapToInt(Integer::intValue)
-                .sum());
+        silence = silence.withPresent(countBefore(silentBefore), overdue());
     }
 
     /** Marks each slice of a span that has just been sealed with the number of leases that had not got past it. */
@@ -159,7 +158,19 @@ final class Leases {
             endings.put(in.text(), new Ending(in.varint(), in.varint()));
         }
         wait.read(in);
-        silence = SilentProducers.read(in);
+        SilentProducers stored = SilentProducers.read(in);
+        silence = stored.withPresent(stored.present(), overdue());
+    }
+
+    private int countBefore(long time) {
+        return holds.headMap(time).values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    /** A producer may have sent a few seconds more than its lease says. */
+    private OverdueProducers overdue() {
+        return holds.lowerKey(wait.runOutBefore()) instanceof Long newest
+                ? new OverdueProducers(countBefore(wait.runOutBefore()), newest + Span.SLICE_MILLIS, 0)
+                : OverdueProducers.NONE;
     }
 
     /** A producer whose clock is ahead has not sent what is yet to happen. */
