@@ -187,6 +187,21 @@ class DataLossTest {
 
     @Test
     @Slow
+    void aSiteThatOnlyRebootedNeedsTheOtherHubNeitherThenNorAfterThisHubsRestart() {
+        hubs.machine(EAST).kill();
+        hubs.restartSiteOn(1, site().log().copy().onCopiedFolders());
+        runUntil(90);
+        assertThat(answer(WEST, 40).isFinal()).isTrue();
+        restart(WEST);
+        runUntil(160);
+
+        assertThat(answer(WEST, 130).isFinal()).isTrue();
+        assertThat(entry(answer(WEST, 130)).dataLoss()).isFalse();
+        assertThat(status(WEST).finalsInDoubt()).isEmpty();
+    }
+
+    @Test
+    @Slow
     void aSiteThatOnlyMovedToCopiedFoldersNeedsTheOtherHubJustOnce() {
         hubs.machine(EAST).kill();
         hubs.restartSiteOn(1, site().log().copy().onKnownCopies());

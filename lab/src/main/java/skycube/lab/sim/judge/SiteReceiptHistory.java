@@ -112,7 +112,9 @@ public final class SiteReceiptHistory {
 
     /** Whether a drain may end at that time. What producers have kept until then is late. */
     public boolean mayHaveSealedForDrain(long sealedBefore) {
-        return drainsAsked.stream().anyMatch(drain -> drain.contains(sealedBefore - 1));
+        return drainsAsked.stream()
+                .anyMatch(drain ->
+                        drain.contains(sealedBefore - 1) && sealedBefore >= drain.end() - 2 * DRAIN_SLACK_MILLIS);
     }
 
     /** Whether an operator has asked for a drain of each slice of that window. */
