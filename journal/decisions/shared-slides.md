@@ -67,6 +67,25 @@ So the link thread alone is still far from twice the tumbling form where groups 
 merge for each row, and a status for each window. What remains above it is the released groups, which each window merges for itself.
 Keeping their keys once for all windows took the top list from 10,388 ms to 8,082, together with a later release (at 62% of the threshold for 50%).
 
+## Whole sites
+
+One run each, thirteen clusters side by side on 32 cores, so the machine was crowded. One site took 50,000 records a second for 345 s, with one
+query of 300 s. The figures are CPU seconds of its three nodes for a million records, and in brackets kB a minute.
+
+| query | tumbling | 12 slides | 60 slides | 60 slides before |
+| --- | --: | --: | --: | --: |
+| top 50 by domain and path | 9.4 (11) | 9.4 (13) | 9.6 (18) | 20.0 (192) |
+| a domain's error rate | 8.1 (13) | 8.3 (21) | 8.8 (43) | 8.7 (55) |
+| p95 by domain | 10.0 (391) | 11.4 (803) | 18.8 | not run |
+
+Every run of 60 slides, before and after, had windows that were not final in the 20 s that it was given to settle, and three were stopped at the time
+limit. That was not looked into. The listing of percentiles had 20 such windows, a site called missing, a failed paging check, and 0.83 cores at the hub.
+
+**Two targets were missed in the same run.** `long-windows` broke no promise, but was 13.5 s stale for the expected 12, with receipts at 1.0 s and a top
+list 50% wide at p99. At twice the rate with fifty customers' copies it had 7,098 violations (8,685 with tables alone): 19 s stale, and receipts of 25 s
+at p99. There, a third of the link thread's samples were in merging released groups' histograms into each window's own table, which had spilled.
+That is the next thing to share. Why the receipts were late is not known.
+
 ## What is left
 
 - Each slide has its own final. For a percentile that reads the whole window's values, and a listing of percentiles sends all its
