@@ -10,6 +10,9 @@ For 20 s a node then takes the later of that time and the site's own. The reply 
 **Why nothing is sealed early.** A told time had come before it was sent, and a node carries it on by elapsed time, so any delay errs towards the past. A hub tells its own machine's time, and only if half of the sites' leaders,
 one of them at another site, and the other hub or a second site agree. Both hubs together move no site.
 
+**What failed.** Agreement allows 5 s, and more on a slow link. In seed 87 with operators, a hub that was 3 s ahead told its time to a site whose seal was held, and the site sealed early.
+The time that is told is now the earlier of the hub's and the median of the agreeing leaders', as last heard.
+
 | option | why not |
 | --- | --- |
 | Both hubs agree, and nothing else | They may share a time server, and would then have the whole fleet seal early |

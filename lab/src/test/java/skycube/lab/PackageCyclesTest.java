@@ -1,12 +1,12 @@
 package skycube.lab;
 
-import skycube.testing.Slow;
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import org.junit.jupiter.api.Test;
+import skycube.testing.Slow;
 
 class PackageCyclesTest {
     /** The few classes that close a cycle are frozen here. The list may only shrink. */

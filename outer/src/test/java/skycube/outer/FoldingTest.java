@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 
 /** What crosses the links depends on the parts alone, so these tests look at those. */
 class FoldingTest {

@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Plan;
+import skycube.testing.Slow;
 
 /** What alerts need to know of a rule is the same however it is spelled, and wherever it runs. */
 class RuleTraitsTest {

@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.outer.RuleTraitsTest.hasUpperLimit;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.duckdb.DuckDbSession;
+import skycube.testing.Slow;
 
 /** A rule waits for complete windows if a further record's maximum or minimum could make it false. */
 class RulesOnExtremesTest {

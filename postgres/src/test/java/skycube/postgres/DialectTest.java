@@ -1,6 +1,5 @@
 package skycube.postgres;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import skycube.postgres.dialect.QueryTranslator;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
+import skycube.testing.Slow;
 
 /** A statement that PostgreSQL accepts gets PostgreSQL's value, or an error. */
 @Timeout(240)

@@ -1,6 +1,5 @@
 package skycube.postgres;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.postgres.RawClient.message;
@@ -18,6 +17,7 @@ import skycube.postgres.protocol.ParameterDecoder;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.text.Statement;
 import skycube.postgres.text.Token;
+import skycube.testing.Slow;
 
 /** Random and damaged messages get replies or errors, and never make the server fail or hang. {@code -Dseeds=N} runs more. */
 @Timeout(600)

@@ -1,6 +1,5 @@
 package skycube.shipper;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.Slow;
 
 /** Which lines of a file count as read before, and when the shipper cannot tell. */
 class FileIdentityTest extends ShippingFixture {

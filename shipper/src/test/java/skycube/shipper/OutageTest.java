@@ -1,6 +1,5 @@
 package skycube.shipper;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.FileOperations;
 import skycube.shipper.refusal.UncertainLinesPolicy;
 import skycube.shipper.state.ShipperCheckpoint;
+import skycube.testing.Slow;
 
 /** Logs turn while a request to the site hangs, and the shipper is killed before the site is back. */
 class OutageTest extends ShippingFixture {

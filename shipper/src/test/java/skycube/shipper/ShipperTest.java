@@ -1,6 +1,5 @@
 package skycube.shipper;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -29,6 +28,7 @@ import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.refusal.ShipperStopException;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.Slow;
 
 class ShipperTest {
     @TempDir

@@ -1,6 +1,5 @@
 package skycube.app.answers;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +44,7 @@ import skycube.sql.DetachedRows;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.sql.Rows;
+import skycube.testing.Slow;
 
 /** The oracle is the same revision, evaluated again and never moved. */
 @Timeout(120)

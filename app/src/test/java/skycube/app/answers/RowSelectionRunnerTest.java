@@ -1,6 +1,5 @@
 package skycube.app.answers;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import skycube.app.Web;
 import skycube.cube.Schema;
 import skycube.sql.Row;
 import skycube.sql.Rows;
+import skycube.testing.Slow;
 
 class RowSelectionRunnerTest {
     private static final List<String> COLUMNS = List.of("name", "n");

@@ -1,6 +1,5 @@
 package skycube.app.http;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import skycube.app.Web;
 import skycube.app.security.SecretsFolder;
 import skycube.app.security.Tls;
 import skycube.app.security.Tokens;
+import skycube.testing.Slow;
 
 @Timeout(60)
 @ParameterizedClass(name = "https: {0}")

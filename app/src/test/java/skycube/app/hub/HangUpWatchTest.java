@@ -1,6 +1,5 @@
 package skycube.app.hub;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.SmallCluster;
 import skycube.app.http.Routes;
 import skycube.app.security.Tls;
+import skycube.testing.Slow;
 
 @Timeout(60)
 class HangUpWatchTest {

@@ -1,6 +1,5 @@
 package skycube.app.link;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,6 +25,7 @@ import skycube.app.SystemClock;
 import skycube.app.security.Tls;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.testing.Slow;
 import skycube.wire.Connection;
 
 @Timeout(60)

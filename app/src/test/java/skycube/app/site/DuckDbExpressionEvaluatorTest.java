@@ -1,6 +1,5 @@
 package skycube.app.site;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;

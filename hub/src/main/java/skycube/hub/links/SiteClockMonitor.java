@@ -13,8 +13,9 @@ import skycube.wire.VoteRequest;
  * Finds the sites whose clocks are wrong, and tells them the time, so that one that is behind seals in time all the same. A site is
  * told only while its frames or its last reply give a reason, so a healthy fleet sends nothing.
  *
- * <p>The time that is told is this machine's, and only while the others bear it out: half of the sites that speak, one of them another
- * site, and the other hub or a second site. So it takes three wrong clocks to have a site seal early.
+ * <p>The time is told only while the others bear out this machine's: half of the sites that speak, one of them another site, and the other
+ * hub or a second site. Clocks that agree can differ by seconds, so it is the earlier of this machine's and the median of those sites'.
+ * No one clock can therefore have a site seal early, and it takes three to move a seal by more than those seconds.
  */
 public final class SiteClockMonitor {
     private static final long WRONG_MILLIS = 10_000;
@@ -74,9 +75,12 @@ public final class SiteClockMonitor {
                 .filter(receiver -> receiver.isSpeaking(now))
                 .forEach(receiver -> estimates.put(receiver.site().name(), SiteClockEstimate.of(receiver, now)));
         long time = now.wall();
-        long agreeing = estimates.values().stream()
+        long[] clocks = estimates.values().stream()
                 .filter(site -> site.leaderAgreesWith(time))
-                .count();
+                .mapToLong(SiteClockEstimate::clock)
+                .sorted()
+                .toArray();
+        int agreeing = clocks.length;
         if (2 * agreeing < estimates.size() || (agreeing < 2 && !sites.time().peerAgreesWith(time, now))) {
             return;
         }
@@ -87,7 +91,7 @@ public final class SiteClockMonitor {
                     || estimate.sealed() < time - LAGGING_SEAL_MILLIS
                     || findings.containsKey(site);
             if (isSuspect && agreeing > (agrees ? 1 : 0)) {
-                voters.send(site, new VoteRequest.TellTime(time), now);
+                voters.send(site, new VoteRequest.TellTime(Math.min(time, clocks[(agreeing - 1) / 2])), now);
             }
         });
     }

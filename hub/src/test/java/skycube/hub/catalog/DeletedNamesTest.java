@@ -1,11 +1,11 @@
 package skycube.hub.catalog;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 
 class DeletedNamesTest {

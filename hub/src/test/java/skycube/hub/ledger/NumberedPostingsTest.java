@@ -1,6 +1,5 @@
 package skycube.hub.ledger;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
+import skycube.testing.Slow;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage;

@@ -1,6 +1,5 @@
 package skycube.lab.audit;
 
-import skycube.testing.Slow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Query;
 import skycube.lab.traffic.QueryMixGenerator;
 import skycube.lab.traffic.Traffic;
+import skycube.testing.Slow;
 
 class LightSiteRecordsTest {
     private static final Profile PROFILE = Profile.DEFAULT.withDomains(50);

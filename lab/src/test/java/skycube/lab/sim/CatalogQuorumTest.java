@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -37,6 +36,7 @@ import skycube.hub.model.StoreTable;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.CatalogMessage;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -18,6 +17,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 
 /** Alerts fire until the traffic stops at second 60. West later copies their finals from east, which has restarted since. */

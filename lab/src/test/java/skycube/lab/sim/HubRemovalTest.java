@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -22,6 +21,7 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 
 /** East's topology leaves out west, which still runs. */

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -21,6 +20,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 
 /** Questions, queries and sites that are gone leave nothing behind in a hub's memory. */
 @Execution(CONCURRENT)

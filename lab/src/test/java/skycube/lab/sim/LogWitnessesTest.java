@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -24,6 +23,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.uplink.Uplink;
+import skycube.testing.Slow;
 import skycube.wire.FleetMessage;
 import skycube.wire.VoteReply;
 import skycube.wire.vote.SealDigest;

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.hub.model.DeletionResult.AMBIGUOUS;
 import static skycube.hub.model.DeletionResult.DELETED;
@@ -19,6 +18,7 @@ import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {

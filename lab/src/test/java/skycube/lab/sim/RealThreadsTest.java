@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.judge.QueryModel.Order.DESC;
 import static skycube.lab.sim.judge.SelectedValue.ERROR_RATE;
@@ -19,6 +18,7 @@ import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.Slow;
 import skycube.wire.Endpoint;
 
 /**

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -12,6 +11,7 @@ import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.judge.Violation;
+import skycube.testing.Slow;
 
 /** Equal reports must give equal finals, in a hub's ledger and in the reference. */
 class ReferenceLedgerTest {

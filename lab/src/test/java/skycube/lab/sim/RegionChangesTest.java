@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -22,6 +21,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.ClusterLayout;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;

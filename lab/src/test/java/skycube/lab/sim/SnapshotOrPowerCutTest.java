@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
+import skycube.testing.Slow;
 
 /**
  * Shows why finals wait after a power cut. West stops at 20 s and east at 45 s. In one past, both sites lose power at 22 s. In

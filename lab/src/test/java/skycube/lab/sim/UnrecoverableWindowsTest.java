@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -12,6 +11,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.VirtualTimeScheduler;
+import skycube.testing.Slow;
 
 /** The hubs keep finals for five minutes here. An open window keeps every site from deleting its records. */
 class UnrecoverableWindowsTest {

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -31,6 +30,7 @@ import skycube.hub.model.Store;
 import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.BlockTotals;
 import skycube.wire.NumberedCells;
 import skycube.wire.Report;

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.site.LeaseRequest;
 
 /** Clocks go wrong at second 30, while the producers' stay right. */
 @Execution(CONCURRENT)
@@ -60,6 +61,22 @@ class WrongSiteClocksTest {
         setClocks(hubs, 0, 3, 0);
         hubs.run(10);
         hubs.world().hubs().forEach(hub -> hub.machine().setClockOff(120_000));
+        assertNothingIsSealedEarly(hubs);
+    }
+
+    /** A seal that is held looks like that of slow clocks, so the site is told the time. */
+    @Test
+    void norDoesOneHubThatIsAheadByTooLittleToBeOutvoted() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        SimulatedSite site = hubs.world().sites().getFirst();
+        hubs.runUntil(30);
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).machine().setClockOff(4_500);
+        assertThat(site.changeLease(new LeaseRequest.Renew("edge", 0, TwoHubs.at(30), "edge", TwoHubs.at(30))))
+                .isTrue();
+        hubs.runUntil(60);
+        assertThat(site.changeLease(new LeaseRequest.End("edge"))).isTrue();
+
         assertNothingIsSealedEarly(hubs);
     }
 

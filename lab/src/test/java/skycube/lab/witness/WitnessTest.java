@@ -1,6 +1,5 @@
 package skycube.lab.witness;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import skycube.lab.witness.SiteModel.Evidence;
 import skycube.lab.witness.SiteModel.Node;
+import skycube.testing.Slow;
 
 /**
  * Can the hubs prove two rebooted disks current? This searches every state of each {@link Design}, and holds the

@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import skycube.outer.Lookups;
 import skycube.outer.Oracle;
 import skycube.outer.PlainSites;
 import skycube.sql.Row;
+import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 
 class OuterEvaluatorTest implements ResultStore {

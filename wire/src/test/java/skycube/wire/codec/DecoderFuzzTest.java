@@ -1,6 +1,5 @@
 package skycube.wire.codec;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.testing.Slow;
 import skycube.wire.Report;
 
 /** A plain build replays the seeds and past findings. {@code JAZZER_FUZZ=1} searches for new ones. */

@@ -1,6 +1,5 @@
 package skycube.wire.codec;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.Fold;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.ViewShape;
+import skycube.testing.Slow;
 import skycube.wire.FrameCodec;
 import skycube.wire.StatelessFrameCodec;
 

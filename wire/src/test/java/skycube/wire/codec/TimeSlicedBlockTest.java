@@ -1,6 +1,5 @@
 package skycube.wire.codec;
 
-import skycube.testing.Slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.cube.Column.Type.INTEGER;
 import static skycube.cube.Column.Type.TEXT;
@@ -13,6 +12,7 @@ import skycube.cube.Fold;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyedTotals;
 import skycube.cube.ViewShape;
+import skycube.testing.Slow;
 
 /** Ten minutes of refreshes over skewed domains, with a time key and without. Sizes do not depend on the machine. */
 final class TimeSlicedBlockTest {
