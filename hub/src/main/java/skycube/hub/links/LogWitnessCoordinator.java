@@ -160,6 +160,7 @@ public final class LogWitnessCoordinator {
     }
 
     void poll(Now now) {
+        voters.repeatOnNewSessions(now);
         for (VoterLinks.Received<VoteReply> received : voters.takeRepliesAboutLogs()) {
             if (open.get(received.reply().id()) instanceof Open request && request.voter.equals(received.site())) {
                 open.remove(received.reply().id());

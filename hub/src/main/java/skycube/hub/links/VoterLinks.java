@@ -11,6 +11,7 @@ import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.FleetMessage;
 import skycube.wire.PeerMessage;
+import skycube.wire.Session;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
 
@@ -26,6 +27,11 @@ public final class VoterLinks {
 
     /** A ballot that still needs the vote asks for it again. */
     private static final long HOLD_MILLIS = 30_000;
+
+    /** After this long, a request that has no reply is left to its caller's own repeat. */
+    private static final long UNDER_WAY_MILLIS = 1_000;
+
+    private record UnderWay(VoteRequest request, Session session, long sentAt) {}
 
     private record HeldVote(VoteReply.Vote vote, CatalogSync exchange, long cameAt) {}
 
@@ -43,6 +49,9 @@ public final class VoterLinks {
 
     private final Map<String, HeldVote> held = new TreeMap<>();
 
+    /** By site, the requests that finals wait for, which were sent lately and have no reply. */
+    private final Map<String, List<UnderWay>> underWay = new TreeMap<>();
+
     VoterLinks(Connections connections, SiteReceiverRegistry sites, CatalogSyncs syncs) {
         this.syncs = syncs;
         this.sites = sites;
@@ -56,10 +65,40 @@ public final class VoterLinks {
         }
         var message = new FleetMessage.ToVoter(request);
         if (connections.isInReach(site, now)) {
-            connections.sendTo(site, message, now);
+            Session session = connections.sessionOf(site).orElseThrow();
+            session.send(message, now);
+            if (holdsUpFinals(request)) {
+                underWay.computeIfAbsent(site, _ -> new ArrayList<>())
+                        .add(new UnderWay(request, session, now.elapsed()));
+            }
         } else {
             connections.peer().send(new PeerMessage.Relayed(site, message), now);
         }
+    }
+
+    /**
+     * Sends again what was under way on a session that its site has left. A site that returns often begins in a tunnel and moves to its
+     * direct route a moment later, just when the finals of its whole absence wait for it.
+     */
+    void repeatOnNewSessions(Now now) {
+        underWay.forEach((site, requests) -> {
+            requests.removeIf(one -> now.since(one.sentAt) > UNDER_WAY_MILLIS);
+            connections
+                    .sessionOf(site)
+                    .ifPresent(present -> requests.removeIf(one -> {
+                        if (one.session != present) {
+                            present.send(new FleetMessage.ToVoter(one.request), now);
+                        }
+                        return one.session != present;
+                    }));
+        });
+        underWay.values().removeIf(List::isEmpty);
+    }
+
+    private static boolean holdsUpFinals(VoteRequest request) {
+        return request instanceof VoteRequest.Claim
+                || request instanceof VoteRequest.Witness
+                || request instanceof VoteRequest.ReadLog;
     }
 
     /** Whether the site is heard, directly or through the other hub. */
@@ -108,6 +147,9 @@ public final class VoterLinks {
 
     /** @param catalog this hub's, as it is on disk */
     void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
+        if (underWay.get(site) instanceof List<UnderWay> requests) {
+            requests.removeIf(one -> one.request.id() == reply.id());
+        }
         if (reply instanceof VoteReply.Drained drained) {
             aboutDrains.add(new Received<>(site, drained));
         } else if (reply instanceof VoteReply.OwnTime own) {
