@@ -142,6 +142,7 @@ class HubRemovalTest {
     @Test
     void itKeepsWhatALostSiteHadDeliveredToTheWindowsBeforeItsWriteOff() {
         hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.keepWatched(EAST, "all");
         hubs.runUntil(32);
         hubs.stopSite(1);
         hubs.runUntil(60);

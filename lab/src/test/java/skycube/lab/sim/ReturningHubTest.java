@@ -100,6 +100,7 @@ class ReturningHubTest implements TestHooks {
 
     @Test
     void onceItIsHealthyItKeepsNoWindowBackThoughASiteIsSlowToReport() {
+        hubs.keepWatched(EAST, "long");
         hubs.machine(WEST).kill();
         hubs.run(20);
         areLoadsStuck = true;
@@ -128,6 +129,7 @@ class ReturningHubTest implements TestHooks {
 
     @Test
     void aReaderIsNotRefusedBecauseAnEarlierOneHasWaitedLong() {
+        hubs.keepWatched(EAST, "long");
         hubs.machine(WEST).kill();
         hubs.run(20);
         areLoadsStuck = true;
@@ -174,6 +176,7 @@ class ReturningHubTest implements TestHooks {
 
     @Test
     void aWindowThatBeganDuringALongTurnIsAnswered() {
+        hubs.keepWatched(EAST, "short");
         Hub hub = hubs.hub(WEST);
         hubs.runUntil(44);
         west.pause();

@@ -207,6 +207,11 @@ final class TwoHubs {
         return read(hub, query, second) instanceof AnswerReply.Found(Answer answer) && answer.isFinal();
     }
 
+    /** Gives the query a reader at that hub, so that the sites report it in full and at its refresh. */
+    void keepWatched(int hub, String query) {
+        follow(hub, query, OptionalLong.empty(), _ -> {});
+    }
+
     /** Returns a list to which the stream's answers are added. */
     List<Answer> follow(int hub, String query, OptionalLong from) {
         var answers = new ArrayList<Answer>();
