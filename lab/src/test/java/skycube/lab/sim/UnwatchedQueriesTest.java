@@ -184,6 +184,32 @@ class UnwatchedQueriesTest {
         assertThat(hubs.status(EAST).sites()).allMatch(site -> site.degradedBy().isEmpty());
     }
 
+    @Test
+    void aNewStreamGetsEveryOpenWindowWithinTwoSecondsThoughWideAnswersAreHeldBack() {
+        TwoHubs hubs = clusterWithWideBounds();
+
+        for (int second = 80; second < 125; second += 2) {
+            hubs.runUntil(second);
+            List<Answer> streamed = hubs.follow(EAST, "q", OptionalLong.empty());
+            hubs.run(2);
+
+            int newest = second / 5 * 5;
+            assertThat(streamed.stream().map(answer -> answer.window().start()))
+                    .containsAll(IntStream.range(0, 12)
+                            .mapToObj(slides -> TwoHubs.at(newest - 5 * slides))
+                            .toList());
+        }
+    }
+
+    /** In this seed, the other hub watches the query already, and the sites' replies keep coming without narrowing the bounds. */
+    @Slow
+    @Test
+    void aReaderWaitsUnderTwoSecondsForTheOnlyAnswerThoughItIsWide() {
+        Scenario scenario = ReaderVisits.in(SlidingQueryScenarios.withManySlides(Scenario.of(112)));
+
+        assertThat(Simulation.run(scenario.withSlowTakeovers()).report()).isEmpty();
+    }
+
     /** {@code skycube simulate --visits} runs more seeds. */
     @Slow
     @Test
@@ -249,6 +275,17 @@ class UnwatchedQueriesTest {
         var request = new QueryRequest(name, sql, 60_000, 60_000, 1_000, false, OptionalLong.empty(), "test")
                 .withOptions(new QueryOptions(isOnDemand, OptionalLong.empty()));
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    /** Its query is watched, and slides. Each report brings new groups that could have the highest mean. */
+    private static TwoHubs clusterWithWideBounds() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(40, 30, 0, false, 45));
+        String sql =
+                "SELECT path, domain, avg(latency_us) AS mean, count(*) FILTER (WHERE status >= 500) / count(*) AS error_rate, sum(bytes) FILTER (WHERE status >= 500) AS error_bytes FROM requests GROUP BY path, domain ORDER BY mean DESC LIMIT 1";
+        var request = new QueryRequest("q", sql, 60_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.keepWatched(EAST, "q");
+        return hubs;
     }
 
     private static long bytesOfFlatListing(boolean isRead) {

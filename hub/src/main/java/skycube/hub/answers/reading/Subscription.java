@@ -120,7 +120,11 @@ final class Subscription implements QueryFollower {
 
     /** Shows the window's present answer, or has one made. */
     private void showCurrent(PendingAnswer pending) {
-        pending.answer().current().ifPresentOrElse(this::show, pending::touch);
+        pending.answer().showTo(shown -> {
+            if (follower.isOpen()) {
+                show(shown);
+            }
+        });
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ public final class OpenAnswer {
 
     private final PendingAnswer pending;
     private final List<Reader> readers = new ArrayList<>();
+
+    /** The followers that came after the answer that readers have was published, and have not been shown it. */
+    private final List<Consumer<AnswerVersion>> newFollowers = new ArrayList<>();
+
     private State state = new Published();
     private @Nullable AnswerVersion shown;
     private long shownAt;
@@ -159,6 +164,19 @@ public final class OpenAnswer {
         return reader.reply;
     }
 
+    /**
+     * Has a follower that has just come shown the present answer. If that lacks news, the follower gets the next one when that is
+     * published. If the next one is delayed, it gets the one that all others have meanwhile.
+     */
+    public void showTo(Consumer<AnswerVersion> follower) {
+        current().ifPresentOrElse(follower, () -> {
+            if (shown != null) {
+                newFollowers.add(follower);
+            }
+            pending.touch();
+        });
+    }
+
     /** A reader waits for an answer that follows that revision. */
     public void await(AnswerProvenance after, Now now) {
         if (shown != null) {
@@ -209,6 +227,7 @@ public final class OpenAnswer {
         state = isKeptBack() ? new Published() : state;
         if (shown != null) {
             serveReaders(shown, now);
+            serveNewFollowers();
         }
     }
 
@@ -237,10 +256,14 @@ public final class OpenAnswer {
             }
             case Delayed delayed -> {
                 PublishDelay delay = delayed.delay;
-                if (delay.isOver(now) || (shown == null && hasReaders() && delay.hasWaited(now))) {
+                boolean hasWaited = delay.hasWaited(now)
+                        || (hasReaders() && now.since(readers.getFirst().since) >= FreshnessBudget.FIRST_READER_MILLIS);
+                if (delay.isOver(now) || (shown == null && hasReaders() && hasWaited)) {
                     release(now);
-                } else if (delay.hasWaited(now) || PublishDelay.leavesNoTimeToWait(replacedStaleSince, now)) {
+                } else if (hasWaited || PublishDelay.leavesNoTimeToWait(replacedStaleSince, now)) {
                     serveLastAnswer(now);
+                } else {
+                    serveNewFollowers();
                 }
             }
             case Published _ -> {}
@@ -270,7 +293,7 @@ public final class OpenAnswer {
             release(now);
         } else {
             shown = shown.asOf(now);
-            pending.sharedPlan().publish(shown);
+            publish(shown);
         }
     }
 
@@ -281,8 +304,21 @@ public final class OpenAnswer {
             replacedStaleSince = shown == null ? Now.LONG_AGO : shown.staleSince();
             shown = result;
             shownAt = now.elapsed();
-            pending.sharedPlan().publish(result);
+            publish(result);
             serveReaders(result, now);
+        }
+    }
+
+    private void publish(AnswerVersion result) {
+        newFollowers.clear();
+        pending.sharedPlan().publish(result);
+    }
+
+    private void serveNewFollowers() {
+        List<Consumer<AnswerVersion>> waiting = List.copyOf(newFollowers);
+        newFollowers.clear();
+        if (shown instanceof AnswerVersion last && pending.isOpen()) {
+            waiting.forEach(follower -> follower.accept(last));
         }
     }
 
