@@ -75,6 +75,9 @@ final class FrameDelivery {
         @Nullable
         Session way;
 
+        /** Whether that session was its own, though it may have been replaced since. */
+        boolean wasDirect;
+
         long waitingSince;
         long stirredAt;
         long advancedAt;
@@ -286,6 +289,7 @@ final class FrameDelivery {
             Session way = wayOf(reader, lead, now);
             if (way != reader.way) {
                 reader.way = way;
+                reader.wasDirect = isDirect(reader);
                 rewind(reader, now);
             }
         }
@@ -302,7 +306,8 @@ final class FrameDelivery {
                 && lead.hubConnection.relays()
                 && (now.elapsed() >= relayRestsUntil || !reader.hubConnection.isUp());
         // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have arrived.
-        boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
+        // If their session was replaced, they go directly again, or the lead's own would queue behind them.
+        boolean busy = reader.wasDirect && reader.hubConnection.isUp() && reader.acknowledged < reader.sent;
         return relayed && !busy ? lead.hubConnection.session() : reader.hubConnection.session();
     }
 
