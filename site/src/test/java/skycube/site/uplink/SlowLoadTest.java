@@ -89,6 +89,18 @@ final class SlowLoadTest {
     }
 
     @Test
+    void aSlidingWindowCountsSuchAFloodOnceAndEndsWithNarrowCaps() {
+        floodGroups = 250_000;
+        runUntil(6_000);
+        assertThat(withheldRecords(OPEN)).isEqualTo(LOADED_RECORDS + floodGroups + 1);
+
+        requireNonNull(loads.get(OPEN)).complete(records(1));
+        runUntil(6_500);
+        assertThat(requireNonNull(statusOf(OPEN).withheld()).pressed()).isFalse();
+        assertThat(withheldRecords(OPEN)).isEqualTo(floodGroups + 2);
+    }
+
+    @Test
     void aWindowIsAlsoReportedByBoundsIfItEndedBetweenTwoLeaders() {
         var ask = new Ask(VIEW.id(), ENDED, true, List.of(), List.of(), List.of());
         scheduler.onOrders(new Orders(FrameChainId.NONE, frame, List.of(), List.of(ask)), now());
