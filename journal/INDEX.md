@@ -177,6 +177,7 @@
 - [A year on the virtual clock](runs/year.md)
 - [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
 - [An independent check of parked windows](runs/check-of-parking.md)
+- [An independent test of drains, reboots, wrong clocks and rules with a site away](runs/drains-reboots-clocks-and-absent-sites.md)
 - [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)

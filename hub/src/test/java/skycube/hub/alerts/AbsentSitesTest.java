@@ -12,6 +12,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.Column;
 import skycube.cube.WindowSeries;
 import skycube.hub.model.SiteShares;
+import skycube.testing.KnownBug;
 import skycube.wire.AlertRule;
 import skycube.wire.OverdueProducers;
 
@@ -94,6 +95,15 @@ class AbsentSitesTest {
         judge(32, window(2).complete("a").silentProducerAt("b"));
 
         assertThat(firing()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "finals do not say which sites had records in a row", failsWith = "the alerts that b holds")
+    void aSiteThatHadNoRecordsWhileARuleWasTrueDoesNotHoldItsAlert() {
+        judge(12, window(0).asFinal().withoutRecordsAt("b").with("x"));
+        judge(30, window(1).complete("a").missing("b"));
+
+        assertThat(firing()).as("the alerts that b holds").isEmpty();
     }
 
     @Test

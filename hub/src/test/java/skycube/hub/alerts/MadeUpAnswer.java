@@ -92,6 +92,11 @@ final class MadeUpAnswer {
         return this;
     }
 
+    MadeUpAnswer withoutRecordsAt(String name) {
+        withoutRecords = List.of(name);
+        return this;
+    }
+
     Answer build() {
         boolean exact = !hasUnlisted && listed.stream().noneMatch(Row::maybe);
         return new Answer(

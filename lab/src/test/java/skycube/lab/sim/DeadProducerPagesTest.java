@@ -3,7 +3,6 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,8 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.alerts.AlertmanagerNotice;
-import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
@@ -21,14 +18,13 @@ import skycube.site.LeaseRequest;
 import skycube.wire.AlertRule;
 
 /** The producer "old" of s0 dies at second 10, and is overdue from second 40. A rule is true of the records that s0 has from second 80 to 100. */
-class DeadProducerPagesTest implements TestHooks, AlertingHub.Witness {
+class DeadProducerPagesTest implements TestHooks {
     private final TwoHubs hubs = new TwoHubs(this, 3, new TrafficSettings(20, 3, 0, false, 45));
     private final SimulatedSite site = hubs.world().sites().getFirst();
-    private final List<Boolean> pageChanges = new ArrayList<>();
+    private final List<Boolean> pageChanges = PageChanges.of(hubs);
 
     @BeforeEach
     void letOneProducerDie() {
-        hubs.world().hubs().forEach(hub -> new AlertingHub(hubs.world(), hub, this, () -> true));
         String sql = "SELECT count(*) AS n FROM requests WHERE site = 's0' HAVING count(*) > 20";
         var rule = Optional.of(new AlertRule(0, new TreeMap<>()));
         var request = new QueryRequest("rule", sql, 5_000, 5_000, 2_000, false, OptionalLong.empty(), "test", rule);
@@ -87,15 +83,4 @@ class DeadProducerPagesTest implements TestHooks, AlertingHub.Witness {
     public boolean isIdle(String name, long time) {
         return name.equals("s0") && (time < TwoHubs.at(80) || time >= TwoHubs.at(100));
     }
-
-    @Override
-    public void onDelivered(AlertmanagerNotice notice) {
-        boolean fires = notice.endsAt() > hubs.world().timeline().now() + 60_000;
-        if (notice.labels().containsValue("rule") && (pageChanges.isEmpty() || pageChanges.getLast() != fires)) {
-            pageChanges.add(fires);
-        }
-    }
-
-    @Override
-    public void onOffered(String rule, Answer answer) {}
 }

@@ -4,28 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skycube.hub.alerts.AlertmanagerNotice;
-import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
 import skycube.wire.AlertRule;
 
 /** An alert needs the records of s0, which is cut off while they stop. West restarts, s1 is cut off, and s0 returns. */
-class RestartedHubPagesTest implements TestHooks, AlertingHub.Witness {
+class RestartedHubPagesTest implements TestHooks {
     private final TwoHubs hubs = new TwoHubs(this, 4, new TrafficSettings(20, 3, 0, false, 45));
-    private final List<Boolean> pageChanges = new ArrayList<>();
+    private final List<Boolean> pageChanges = PageChanges.of(hubs);
 
     @ParameterizedTest
     @CsvSource({"100,0,3", "104,5,3", "107,1,6"})
     void aPageThatOneHubHasEndedStaysEnded(int restartAt, int cutAfter, int returnAfter) {
-        hubs.world().hubs().forEach(hub -> new AlertingHub(hubs.world(), hub, this, () -> true));
         String sql = "SELECT count(*) AS n FROM requests HAVING count(*) > 700";
         var rule = Optional.of(new AlertRule(0, new TreeMap<>()));
         var request = new QueryRequest("rule", sql, 10_000, 10_000, 2_000, false, OptionalLong.empty(), "test", rule);
@@ -51,15 +47,4 @@ class RestartedHubPagesTest implements TestHooks, AlertingHub.Witness {
     public boolean isIdle(String site, long time) {
         return site.equals("s0") && time >= TwoHubs.at(60);
     }
-
-    @Override
-    public void onDelivered(AlertmanagerNotice notice) {
-        boolean fires = notice.endsAt() > hubs.world().timeline().now() + 60_000;
-        if (notice.labels().containsValue("rule") && (pageChanges.isEmpty() || pageChanges.getLast() != fires)) {
-            pageChanges.add(fires);
-        }
-    }
-
-    @Override
-    public void onOffered(String rule, Answer answer) {}
 }
