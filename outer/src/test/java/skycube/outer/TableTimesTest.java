@@ -26,6 +26,9 @@ class TableTimesTest {
             FROM t WHERE start <> epoch_ms(5000) | to
             FROM t a, t b WHERE a.start > epoch_ms(5000) | to
             FROM (SELECT lag(start) OVER () AS start FROM t) WHERE start > epoch_ms(5000) | to
+            FROM answers.t WHERE answers.t.start > epoch_ms(5000) | 5000 to
+            FROM t, (SELECT {t: {start: epoch_ms(7000)}} AS s) WHERE s.t.start > epoch_ms(5000) | to
+            FROM answers.t x, (SELECT {x: {start: epoch_ms(7000)}} AS s) WHERE s.x.start > epoch_ms(5000) | to
             """)
     void theLimitsComeFromTheWhereRightAboveEachRead(String sql, String limits) throws Exception {
         var asked = new ArrayList<String>();

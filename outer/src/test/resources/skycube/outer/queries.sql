@@ -94,6 +94,8 @@ SELECT avg(bytes * 8.0 / latency_us), sum(length(path) * 0.1), median(ts) FROM r
 SELECT CAST(pow(2, floor(log2(latency_us + 1))) AS BIGINT) bucket, count(*) FROM requests GROUP BY 1
 SELECT array_to_string(list_transform(string_split(domain, '.')[1:2], lambda path: lpad(path, 3, '0')), '.') AS net, count(*) FROM requests GROUP BY 1
 SELECT s.site, count(*) FROM (SELECT struct_pack(site, status) AS s FROM requests) GROUP BY 1
+SELECT s.r.status, count(*) FROM (SELECT status, {'r': {'status': status + 1}} AS s FROM requests) r GROUP BY 1
+SELECT main.requests.status, count(*) FROM main.requests GROUP BY 1
 SELECT to_timestamp(floor(epoch(ts) / 60) * 60) AS "time", quantile_disc(latency_us, 0.9) FROM requests WHERE ts BETWEEN '2027-01-03T23:58:10.123Z' AND '2027-01-04T00:00:40.456Z' GROUP BY 1 ORDER BY 1 DESC LIMIT 2
 SELECT date_trunc('day', event_ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kathmandu') AS day, date_trunc('week', event_ts), time_bucket(INTERVAL 1 MONTH, event_ts), count(*) FROM requests GROUP BY ALL
 SELECT CASE WHEN ts > now() - INTERVAL 1 MINUTE THEN 'new' ELSE 'old' END, dayname(ts), count(*) FROM requests GROUP BY 1, 2

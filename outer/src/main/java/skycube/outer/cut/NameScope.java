@@ -331,18 +331,27 @@ record NameScope(DuckDbSyntaxService syntax, List<Field> columns, List<Field> al
                 .toList();
     }
 
-    /** Two names are a table and its column, or else a column and its struct's field. */
+    /** Two names are a table and its column, or else a column and its struct's field. More are first taken for a struct's field. */
     private Optional<JsonNode> lookUp(List<String> names, List<Field> visible) {
+        return names.size() > 2
+                ? fieldOfStruct(names, visible).or(() -> column(names, visible))
+                : column(names, visible).or(() -> fieldOfStruct(names, visible));
+    }
+
+    private static Optional<JsonNode> column(List<String> names, List<Field> visible) {
         String qualifier = names.size() == 1 ? "" : names.get(names.size() - 2);
         return visible.stream()
                 .filter(field -> field.isCalled(qualifier, names.getLast()))
                 .map(Field::value)
-                .findFirst()
-                .or(() -> names.size() == 1
-                        ? Optional.empty()
-                        : lookUp(names.subList(0, names.size() - 1), visible)
-                                .filter(value -> !is(value, "COLUMN_REF"))
-                                .map(struct -> syntax.template(
-                                        "struct_extract(_0, " + Quoting.literal(names.getLast()) + ")", struct)));
+                .findFirst();
+    }
+
+    private Optional<JsonNode> fieldOfStruct(List<String> names, List<Field> visible) {
+        return names.size() == 1
+                ? Optional.empty()
+                : lookUp(names.subList(0, names.size() - 1), visible)
+                        .filter(value -> !is(value, "COLUMN_REF"))
+                        .map(struct -> syntax.template(
+                                "struct_extract(_0, " + Quoting.literal(names.getLast()) + ")", struct));
     }
 }

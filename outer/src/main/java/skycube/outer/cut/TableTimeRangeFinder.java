@@ -77,12 +77,19 @@ record TableTimeRangeFinder(DuckDbSyntaxService syntax, TableName name, Map<Stri
         return Constant.isConstant(rewrite(term, node -> names.contains(ownColumn(node, table)) ? integer(0) : null));
     }
 
-    /** The name of the table's column that the node is, in lower case. It is empty for any other node. */
+    /** The name of the table's column that the node is, in lower case. It is empty for any other node, such as a struct's field. */
     private static String ownColumn(JsonNode node, JsonNode table) {
-        List<String> names = namesOf(node);
-        boolean isOwn = names.size() == 1
-                || (names.size() > 1 && names.get(names.size() - 2).equalsIgnoreCase(tableAliasOf(table)));
-        return isOwn ? lower(names.getLast()) : "";
+        List<String> names = namesOf(node).stream().map(Trees::lower).toList();
+        if (names.isEmpty()) {
+            return "";
+        }
+        String alias = lower(tableAliasOf(table));
+        List<String> owner = names.subList(0, names.size() - 1);
+        boolean isOwn = owner.isEmpty()
+                || owner.equals(List.of(alias))
+                || (Trees.aliasOf(table).isEmpty()
+                        && owner.equals(List.of(lower(Normalizer.nameOf(table).schema()), alias)));
+        return isOwn ? names.getLast() : "";
     }
 
     /** It is empty unless every read is such that the WHERE above it limits its rows. */
