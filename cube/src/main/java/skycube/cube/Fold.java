@@ -23,6 +23,11 @@ public enum Fold {
         return identity;
     }
 
+    /** How far unknown records could move a total. */
+    public long noLimit() {
+        return this == MIN ? 0 : UNBOUNDED;
+    }
+
     public boolean isAdditive() {
         return this == COUNT || this == SUM || this == NULLS;
     }

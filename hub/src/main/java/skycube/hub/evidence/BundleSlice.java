@@ -7,6 +7,7 @@ import java.util.Optional;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
 import skycube.cube.Fold;
+import skycube.cube.LargeSumConverter;
 import skycube.cube.ListedValues;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.SiteLocation;
@@ -24,6 +25,9 @@ import skycube.sql.LargeSumBounds;
  *
  * <p>A site's part is taken from the member's own view instead, if the hub has all of that. A site that has let a window's records
  * go before it heard of the bundle has nothing else to give.
+ *
+ * <p>A site's caps are never used, since they tell of the other members, who can be other customers. What a site withholds, as a new
+ * leader does while it loads the window, has no limit instead.
  */
 public final class BundleSlice {
     /** No site has a group with this number. */
@@ -148,15 +152,14 @@ public final class BundleSlice {
     private void add(SiteTotals totals, Source source, long[][] known, long[][] furthest) {
         int found = totals.groups().find(source.group);
         int row = source.row;
+        boolean isExact = totals.isExact(source.group);
         for (int measure = 0; measure < shape.width(); measure++) {
             Fold fold = shape.folds().get(measure);
-            if (found != NumberedKeySet.ABSENT) {
-                known[measure][row] =
-                        fold.merge(known[measure][row], totals.groups().known(found, measure));
-                furthest[measure][row] = fold.merge(furthest[measure][row], totals.furthest(found, measure));
-            } else if (totals.caps() instanceof long[] caps) {
-                furthest[measure][row] = fold.merge(furthest[measure][row], caps[measure]);
-            }
+            long total = found == NumberedKeySet.ABSENT
+                    ? fold.identity()
+                    : totals.groups().known(found, measure);
+            known[measure][row] = fold.merge(known[measure][row], total);
+            furthest[measure][row] = fold.merge(furthest[measure][row], isExact ? total : fold.noLimit());
         }
     }
 
@@ -166,8 +169,9 @@ public final class BundleSlice {
         for (SiteContribution site : panel) {
             for (Source source : sourcesAt(site)) {
                 if (source.row == row && site.siteTotals() instanceof SiteTotals totals) {
-                    low = low.add(totals.leastSum(source.group, measure));
-                    high = high.add(totals.greatestSum(source.group, measure));
+                    BigInteger known = totals.leastSum(source.group, measure);
+                    low = low.add(known);
+                    high = high.add(totals.isExact(source.group) ? known : LargeSumConverter.NO_LIMIT);
                 }
             }
         }

@@ -27,10 +27,7 @@ public final class GroupExclusionCheck {
         this.result = result;
         shape = plan.view().shape();
         anyGroup = BoundsMerger.within(
-                plan,
-                shape.folds().stream()
-                        .mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED)
-                        .toArray());
+                plan, shape.folds().stream().mapToLong(Fold::noLimit).toArray());
         int firstNulls = ViewShape.widthBeforeNulls(shape.folds());
         System.arraycopy(totals, firstNulls, anyGroup.high(), firstNulls, shape.width() - firstNulls);
         mostNulls = Arrays.stream(totals, firstNulls, shape.width()).max().orElse(0);
