@@ -212,9 +212,6 @@ public final class FleetJudge {
         if (later.answer().writtenOff().contains(site)) {
             return versions.stream().anyMatch(member -> isWrittenOff(member, window));
         }
-        if (later.answer().drained().contains(site)) {
-            return true; // It has no records there.
-        }
         boolean isCovered = later.through(site) >= 0;
         if (!isCovered && !later.answer().missing().contains(site)) {
             return versions.stream().anyMatch(member -> !isBetweenTimes(member, window));

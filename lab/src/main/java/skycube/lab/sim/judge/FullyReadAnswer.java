@@ -117,7 +117,8 @@ public final class FullyReadAnswer {
     public void requireNoRegressFrom(FullyReadAnswer earlier, Set<String> withdrawn) {
         REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
         earlier.through.forEach((site, position) -> {
-            if (withdrawn.contains(site)) {
+            // A drained site leaves `sites`, but takes no record with it. So the rules for rows still hold.
+            if (withdrawn.contains(site) || answer.drained().contains(site)) {
                 return;
             }
             REVISIONS_NEVER_REGRESS.require(
