@@ -47,6 +47,24 @@ sets it, and the first report after waking never does. That needs no new field. 
 
 The wait is a `PublishDelay` and not a `Hold`. A hold drops the evaluation, so a new one would have to follow the deadline.
 
+The mark is not enough. If a listing of the same view is watched, reports are not slowed, but come at that listing's refresh. So a top list's first
+reader got an answer that was 5 s old at a refresh of 1 s (`simulate --visits --bundles --takeovers`, seed 233). It now also waits for each site whose cut is
+older than its own refresh. That only delays the answer, and names no site as missing.
+
+## Readers who come during a hold
+
+`simulate --sliding --takeovers --visits` broke the first reader's promise in three seeds. We looked for the cause in the waking, but in all three the query
+was watched already, and the hub was [holding back wide bounds](../bugs/0.1.0/long-hold.md).
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 110 | A new stream got nothing of a window until its hold ended. | It gets the answer that other readers have. |
+| 112 | A reader waited for an evaluation and then for the hold's 2 s. | No reader waits over 1.75 s for an answer that is made. |
+| 116 | A reader got the answer that others had, which was 7 s old at a refresh of 1 s. | Open, as part of that bug. |
+
+For seed 116 we first excused such answers in the judge, and took that back, since the documents promise a hold of 2 s at most. Giving a returning reader
+the newer answer would give every occasional reader the wide bounds that the hold is there to hide.
+
 ## What did not work
 
 - **Holding back a window's first seconds, by itself.** The hub saw that the site withheld something, and had it watch all 3,000 groups, which undid the gain.

@@ -22,6 +22,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.FleetMessage;
 import skycube.wire.FlowMessage.Watched;
@@ -156,6 +157,22 @@ class UnwatchedQueriesTest {
     }
 
     @Test
+    void theFirstReaderOfATopListWaitsForTheSitesThoughTheyReportItsViewForASlowerListing() {
+        TwoHubs hubs = cluster(LISTING + " ORDER BY n DESC LIMIT 1", false);
+        var slower = new QueryRequest("all", LISTING, 60_000, 60_000, 10_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(slower, now));
+        hubs.keepWatched(EAST, "all");
+        hubs.runUntil(135);
+        reports = 0;
+        hubs.runWhile(() -> reports == 0);
+        hubs.run(3);
+        long saved = hubs.world().sites().getFirst().log().position();
+        hubs.run(2);
+
+        assertThat(hubs.answer(EAST, "q", 120).sites().getFirst().through()).isGreaterThanOrEqualTo(saved);
+    }
+
+    @Test
     void aSiteIsToldOfWatchedViewsInAFewBytesEachAndOnlyOnce() {
         TwoHubs hubs = cluster(COUNT, false);
         IntStream.range(0, 50).forEach(n -> put(hubs, "q" + n, COUNT + " WHERE status <> " + n, false));
@@ -206,6 +223,16 @@ class UnwatchedQueriesTest {
     @Test
     void aReaderWaitsUnderTwoSecondsForTheOnlyAnswerThoughItIsWide() {
         Scenario scenario = ReaderVisits.in(SlidingQueryScenarios.withManySlides(Scenario.of(112)));
+
+        assertThat(Simulation.run(scenario.withSlowTakeovers()).report()).isEmpty();
+    }
+
+    /** In this seed, the reader comes back to a top list that has stayed watched, while its next answer is held back. */
+    @Slow
+    @Test
+    @KnownBug(value = "an answer is held for as long as the 15 s allow", failsWith = "the first answer for q0")
+    void aReaderWhoComesBackGetsAnAnswerAsFreshAsItsRefreshThoughTheNextIsWide() {
+        Scenario scenario = ReaderVisits.in(SlidingQueryScenarios.withManySlides(Scenario.of(116)));
 
         assertThat(Simulation.run(scenario.withSlowTakeovers()).report()).isEmpty();
     }

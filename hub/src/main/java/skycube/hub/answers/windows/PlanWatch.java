@@ -70,9 +70,17 @@ public final class PlanWatch {
         boolean isOwedAllGroups = plan.plan().listsAll()
                 && !plan.hasPercentiles()
                 && plan.queries().stream().anyMatch(query -> !query.definition().bounded());
+        // A view that is watched for another query is not slowed, but goes by that query's refresh.
+        long owedUpTo = wokeAt
+                - plan.queries().stream()
+                        .mapToLong(query -> query.definition().refreshMillis())
+                        .min()
+                        .orElse(0);
         return sites.contributions().stream()
                 .filter(site -> !sites.unreachable().contains(site.site()))
-                .anyMatch(site -> hasNotReplied(site, sites) || (isOwedAllGroups && site.withholds()));
+                .anyMatch(site -> hasNotReplied(site, sites)
+                        || isReportedBefore(owedUpTo, site, sites)
+                        || (isOwedAllGroups && site.withholds()));
     }
 
     /** If the plan is on demand, its answer names each site that has not replied as missing, without waiting for the 15 s to pass. */
@@ -87,12 +95,13 @@ public final class PlanWatch {
         return result.withFreshness(result.freshness().withOverdue(silent));
     }
 
-    /** A window that the site no longer follows counts as slowed too, but no reply would speak of it. */
     private boolean hasNotReplied(SiteContribution site, WindowSites sites) {
-        return !site.isComplete()
-                && site.slowed()
-                && site.cutAt() < wokeAt
-                && !sites.open().mustBeAsked(site.site());
+        return site.slowed() && isReportedBefore(wokeAt, site, sites);
+    }
+
+    /** False for a window that the site has completed or no longer follows, since no reply would speak of it. */
+    private static boolean isReportedBefore(long elapsed, SiteContribution site, WindowSites sites) {
+        return !site.isComplete() && site.cutAt() < elapsed && !sites.open().mustBeAsked(site.site());
     }
 
     private boolean isOnDemand() {
