@@ -59,7 +59,7 @@ was watched already, and the hub was [holding back wide bounds](../bugs/0.1.0/lo
 | seed | what happened | now |
 | --- | --- | --- |
 | 110 | A new stream got nothing of a window until its hold ended. | It gets the answer that other readers have. |
-| 112 | A reader waited for an evaluation and then for the hold's 2 s. | No reader waits over 1.75 s for an answer that is made. |
+| 112 | A reader waited for an evaluation and then for the hold's 2 s. | No reader waits over 1.75 s for an answer that is made. A minute later, the seed meets the same as 116. |
 | 116 | A reader got the answer that others had, which was 7 s old at a refresh of 1 s. | Open, as part of that bug. |
 
 For seed 116 we first excused such answers in the judge, and took that back, since the documents promise a hold of 2 s at most. Giving a returning reader

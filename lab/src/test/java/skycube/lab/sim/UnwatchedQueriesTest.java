@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
@@ -203,7 +204,7 @@ class UnwatchedQueriesTest {
 
     @Test
     void aNewStreamGetsEveryOpenWindowWithinTwoSecondsThoughWideAnswersAreHeldBack() {
-        TwoHubs hubs = clusterWithWideBounds();
+        TwoHubs hubs = clusterWithWideBounds(5_000);
 
         for (int second = 80; second < 125; second += 2) {
             hubs.runUntil(second);
@@ -218,13 +219,24 @@ class UnwatchedQueriesTest {
         }
     }
 
-    /** In this seed, the other hub watches the query already, and the sites' replies keep coming without narrowing the bounds. */
-    @Slow
+    /** Only the other hub has watched the query. The sites' reports are spread over each second, and none narrows the bounds. */
     @Test
     void aReaderWaitsUnderTwoSecondsForTheOnlyAnswerThoughItIsWide() {
-        Scenario scenario = ReaderVisits.in(SlidingQueryScenarios.withManySlides(Scenario.of(112)));
+        TwoHubs hubs = clusterWithWideBounds(1_000);
+        hubs.world().sites().getFirst().nodes().forEach(node -> node.machine().setClockOff(500));
+        hubs.runUntil(82);
 
-        assertThat(Simulation.run(scenario.withSlowTakeovers()).report()).isEmpty();
+        var replies = IntStream.range(0, 12)
+                .mapToObj(slides -> hubs.hub(WEST)
+                        .answer(
+                                "q",
+                                TwoHubs.at(80 - 5 * slides),
+                                null,
+                                hubs.machine(WEST).machine().now()))
+                .toList();
+        hubs.world().timeline().runFor(1_950);
+
+        assertThat(replies).allMatch(reply -> reply.getNow(null) instanceof AnswerReply.Found);
     }
 
     /** In this seed, the reader comes back to a top list that has stayed watched, while its next answer is held back. */
@@ -305,11 +317,11 @@ class UnwatchedQueriesTest {
     }
 
     /** Its query is watched, and slides. Each report brings new groups that could have the highest mean. */
-    private static TwoHubs clusterWithWideBounds() {
+    private static TwoHubs clusterWithWideBounds(long refreshMillis) {
         var hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(40, 30, 0, false, 45));
         String sql =
                 "SELECT path, domain, avg(latency_us) AS mean, count(*) FILTER (WHERE status >= 500) / count(*) AS error_rate, sum(bytes) FILTER (WHERE status >= 500) AS error_bytes FROM requests GROUP BY path, domain ORDER BY mean DESC LIMIT 1";
-        var request = new QueryRequest("q", sql, 60_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest("q", sql, 60_000, 5_000, refreshMillis, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.keepWatched(EAST, "q");
         return hubs;
