@@ -18,7 +18,7 @@ Producers kept each batch until it had a receipt. Receipts were compared with th
 
 | promise | what was done | result |
 | --- | --- | --- |
-| A drain changes no total | Three sites, a leased shipper and 28 queries: sliding, of one site, with two reads, 20 bundled ones, and three added during the drain. One record was dated ahead. The drain was lengthened, and asked for again with a shorter time. One hub was emptied, the site came back early, and a hub was killed in a second drain | 1,712 finals right and equal. No line lost or doubled. Drained windows were mostly final 2 to 9 s after their ends, and 19 s while a hub restarted. Only those that overlap the drain's start or the record ahead waited |
+| A drain changes no total | Three sites, a leased shipper and 28 queries: sliding, of one site, with two reads, 20 bundled ones, and three added during the drain. One record was dated ahead. The drain was lengthened, and asked for again with a shorter time. One hub was emptied, the site came back early, and a hub was killed in a second drain | 1,712 finals right and equal, and 1,596 in a repeat after the fixes. No line lost or doubled. Drained windows were mostly final 2 to 9 s after their ends, and 19 s while a hub restarted. Only those that overlap the drain's start or the record ahead waited |
 | Refusals | No time, 0 s, 7 d, negative, too large, an unknown site, a hub's name, a second site of three or four | all refused |
 | Questions in a drain | One-time SQL, log lines, `answers.NAME` and the PostgreSQL port | exact within the drain. Across its start the site is missing, and the port gives an error |
 | A reboot while a hub is away | Four sites. Two rebooted in turn without west, and a third without east | finals went on, and all 104 were right and equal |
