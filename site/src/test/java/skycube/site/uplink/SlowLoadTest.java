@@ -101,6 +101,18 @@ final class SlowLoadTest {
     }
 
     @Test
+    void aSlidingWindowCountsSuchAFloodOnceAndDoesNotStayPressed() {
+        floodGroups = 250_000;
+        runUntil(6_000);
+
+        requireNonNull(loads.get(OPEN)).complete(records(1));
+        runUntil(6_500);
+
+        assertThat(requireNonNull(statusOf(OPEN).withheld()).pressed()).isFalse();
+        assertThat(withheldRecords(OPEN)).isEqualTo(floodGroups + 2);
+    }
+
+    @Test
     void aWindowIsAlsoReportedByBoundsIfItEndedBetweenTwoLeaders() {
         var ask = new Ask(VIEW.id(), ENDED, true, List.of(), List.of(), List.of());
         scheduler.onOrders(new Orders(FrameChainId.NONE, frame, List.of(), List.of(ask)), now());
