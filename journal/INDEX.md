@@ -179,6 +179,7 @@
 - [An independent check of parked windows](runs/check-of-parking.md)
 - [An independent test of drains, reboots, wrong clocks and rules with a site away](runs/drains-reboots-clocks-and-absent-sites.md)
 - [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
+- [Bundles, unread queries and the upgrade, tested from outside](runs/bundles-unread-and-upgrade-from-outside.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)
