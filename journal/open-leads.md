@@ -16,7 +16,6 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
 | port | Where a value's type cannot be told, as for one name in two tables with two types, `round` and `::int` may take DuckDB's rule for ties. Read from the code, and not run |
 | alerts | A sliding rule that is longer than the sites keep records raises nothing until a whole window can be answered. Not tried |
-| hubs | `simulate --operators --absences` with the seeds 7056, 107017, 107034 and 207020: in a window's first second, an answer names a healthy site as missing while another is away. It is the same without parking. In 7056 a vote on that site's region cannot end, which the manual allows for, and `AnswerDeadlineCheck.checkMissing` may lack that excuse. The others were not traced |
 | hubs | The seams of the hub cost [about 4% of its CPU](decisions/hub-seams.md) at ten sites. Building every site's standing in each turn is suspected |
 | lab | A simulated outage does not hold for a hub that the operator has renamed (seeds 7063 and 7076), so `--absences` adds none there |
 | lab | The large Spin case of three sites and two attempts has not run to its end since `votes.pml` was changed, nor has `lab/check`'s `farewells` since its edit |

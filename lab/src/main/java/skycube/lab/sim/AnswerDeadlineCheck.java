@@ -152,7 +152,8 @@ record AnswerDeadlineCheck(AcknowledgedQuery watched, int hub, ReaderVisits visi
         long start = latest.answer().window().start();
         if (latest.answer().missing().contains(name(site))) {
             boolean healthy = watched.acknowledgedAt() + FRESH_MILLIS <= start
-                    && excuses().isHealthy(site, start - AFTERMATH_MILLIS, now);
+                    && excuses().isHealthy(site, start - AFTERMATH_MILLIS, now)
+                    && !isMissingForVote(latest, site);
             Promise.COVERAGE_IS_HONEST.require(!healthy, "%s is healthy, but missing", name(site));
         } else if (!latest.isComplete(name(site))) {
             long from = now - MISSING_MILLIS - SLACK_MILLIS;

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.Slow;
 
@@ -20,6 +22,22 @@ class RandomAbsencesTest {
     @Test
     void whileAnOperatorChangesTheFleet() {
         assertSeedsParkAndPass(8, seed -> Simulation.run(AbsenceScenarios.in(Scenario.operated(seed))));
+    }
+
+    /** The vote cannot end while a site is away, so answers by region name healthy sites as missing. */
+    @ParameterizedTest
+    @ValueSource(longs = {7056, 107017, 207020})
+    void whileANewRegionAwaitsItsVote(long seed) {
+        assertThat(Simulation.run(AbsenceScenarios.in(Scenario.operated(seed))).report())
+                .isEmpty();
+    }
+
+    /** One hub has made a final just before such a vote began, and the other must copy it for a reader. */
+    @Test
+    void whileAVoteKeepsOneHubFromMakingAFinal() {
+        assertThat(Simulation.run(AbsenceScenarios.in(Scenario.operated(107034)))
+                        .report())
+                .isEmpty();
     }
 
     @Test

@@ -99,7 +99,8 @@ public final class RefinementScheduler {
                 || ShowPolicy.mayHaveMissedFinal(pending, hub)
                 || (pending.answer().isKeptBack() && ShowPolicy.mayHaveFinalOfLostRecords(pending, hub));
         long overdueAt = hub.now().elapsed() + pending.window().end() + OVERDUE_MILLIS + 1 - hub.time();
-        return Math.max(pending.inquiry().askAt(), isAwaited ? Now.LONG_AGO : overdueAt);
+        long dueAt = Math.max(pending.inquiry().askAt(), isAwaited ? Now.LONG_AGO : overdueAt);
+        return Math.min(dueAt, pending.inquiry().askForReaderAt());
     }
 
     private static boolean maySendAsks(PendingAnswer pending, HubKnowledge hub) {

@@ -179,6 +179,9 @@ public final class OpenAnswer {
 
     /** A reader waits for an answer that follows that revision. */
     public void await(AnswerProvenance after, Now now) {
+        if (after.isFinal()) {
+            pending.inquiry().onReaderHadFinal(now);
+        }
         if (shown != null) {
             pending.missedFrames().await(shown, after, now);
         }

@@ -13,6 +13,9 @@ public final class PeerFinalInquiry implements WindowFacts.PeersWord {
 
     private static final long FIRST_PAUSE_MILLIS = 10_000;
 
+    /** The hub usually makes a final itself within this time of the other hub, and then needs no copy. */
+    private static final long OWN_FINAL_MILLIS = 4_000;
+
     /** What is known since a site let the window go. A copy that timed out says nothing, and an earlier denial may be out of date. */
     private enum SinceExpiry {
         NOT_ASKED,
@@ -26,6 +29,7 @@ public final class PeerFinalInquiry implements WindowFacts.PeersWord {
     private SinceExpiry sinceExpiry = SinceExpiry.NOT_ASKED;
     private boolean isRequired;
     private long askAt = Now.LONG_AGO;
+    private long askForReaderAt = Long.MAX_VALUE;
     private int tries;
     private int denials;
 
@@ -51,6 +55,15 @@ public final class PeerFinalInquiry implements WindowFacts.PeersWord {
     /** The elapsed time from which it may be asked again. The pauses between tries double. */
     public long askAt() {
         return askAt;
+    }
+
+    /** The elapsed time from which it is asked whatever the pause, because a reader has had the final answer. */
+    public long askForReaderAt() {
+        return askForReaderAt;
+    }
+
+    void onReaderHadFinal(Now now) {
+        askForReaderAt = Math.min(askForReaderAt, now.elapsed() + OWN_FINAL_MILLIS);
     }
 
     public boolean wasTried() {
@@ -79,6 +92,7 @@ public final class PeerFinalInquiry implements WindowFacts.PeersWord {
         if (isExpiredAtSite() && sinceExpiry == SinceExpiry.NOT_ASKED) {
             sinceExpiry = SinceExpiry.ASKED;
         }
+        askForReaderAt = Long.MAX_VALUE;
         askAt = now.elapsed() + (FIRST_PAUSE_MILLIS << Math.min(tries++, 5));
     }
 
