@@ -209,6 +209,7 @@
 
 ### the hub
 
+- [A day with a tenth of the sites always away](runs/day-of-absences.md)
 - [Checks of the catalog's quorum](runs/catalog-quorum-checks.md)
 
 ## bugs/0.1.0
@@ -728,6 +729,7 @@
 
 ### the hub
 
+- [A hub did not copy the final that its reader had seen](bugs/0.4.0/final-not-copied-for-reader.md)
 - [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
 - [Hubs that had heard no site acknowledged changes without a quorum](bugs/0.4.0/hubs-alone-acknowledge.md)
 

@@ -58,7 +58,7 @@ percentiles, in windows of 10 s. Every window but those of the last round was th
 | 3 | 980 | 91 | 69.1 | 319 |
 | 4 | 980 | 86 | 69.1 | 322 |
 
-A day with 100 sites was not run, nor were 60 light sites under 10,000 queries.
+[A day with 100 sites](../runs/day-of-absences.md) was run later. 60 light sites under 10,000 queries were not run here.
 
 **Disk.** A hub keeps each waiting window's totals, site by site. In that script its whole folder was 28 MB with 147,000 windows, so about 200 bytes for a window
 with hardly any groups. In the simulation, about 100 windows of 20 sites took 320 KB before compression, so about 160 bytes for a site's 20 records in a window.
@@ -74,7 +74,7 @@ A site keeps what it did before: [retained totals](../../docs/cube.md#while-a-si
 - The usual seeds hardly park: 9 windows in 60 seeds. With `--absences` it is about 60 in each.
 - Of 280 seeds with `--absences`, seven failed, all with `--operators`. Each fails in the same way without parking. In two the outage did not hold for a renamed hub, which is the
   simulator's fault, so such scenarios get no absences now. One (7050) is the known "has nothing after final". In 7056, 107017, 107034 and 207020, an answer in a
-  window's first second names a healthy site as missing while another site is away. Its cause was not found.
+  window's first second names a healthy site as missing while another site is away. [The judge was wrong there](../bugs/0.4.0/final-not-copied-for-reader.md).
 
 ## What still grows
 

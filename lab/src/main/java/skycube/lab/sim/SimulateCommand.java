@@ -3,6 +3,7 @@ package skycube.lab.sim;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -108,12 +109,22 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                     "Instead, runs one cluster for that many days, at least 360, and fails if anything keeps growing.")
     private @Nullable Integer days;
 
+    @Option(
+            names = "--rotation-hours",
+            paramLabel = "N",
+            description =
+                    "Instead, runs --sites sites (default 100) for that many hours, with a tenth always away in turn.")
+    private @Nullable Integer rotationHours;
+
     private final LongAdder bundledAnswers = new LongAdder();
 
     @Override
     public Integer call() throws IOException {
         if (days != null) {
             return runFor(days);
+        }
+        if (rotationHours != null) {
+            return rotateFor(rotationHours);
         }
         var range = SEEDS.matcher(seeds);
         if (!range.matches()) {
@@ -163,14 +174,27 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.log.skycube", "error");
         Path folder = Files.createTempDirectory("skycube-year");
         try {
-            List<String> failures =
-                    LongRun.run(LongRunSettings.ofDays(count), folder, TestHooks.UNTOUCHED, System.out::println);
-            failures.forEach(failure -> System.out.println("FAILED: " + failure));
-            System.out.println("failures " + failures.size());
-            return failures.isEmpty() ? 0 : 1;
+            return exitCodeOf(
+                    LongRun.run(LongRunSettings.ofDays(count), folder, TestHooks.UNTOUCHED, System.out::println));
         } finally {
             Folders.delete(folder);
         }
+    }
+
+    private int rotateFor(int hours) {
+        int fleet = sites == null ? 100 : sites;
+        if (hours < 6 || fleet < 10 || fleet > MOST_SITES) {
+            throw new CommandFailure(
+                    "--rotation-hours takes 6 or more, since each is one round, and 10 to " + MOST_SITES + " sites");
+        }
+        System.setProperty("org.slf4j.simpleLogger.log.skycube", "error");
+        return exitCodeOf(new RotatingAbsenceRun(fleet, Duration.ofHours(1)).run(hours, System.out::println));
+    }
+
+    private static int exitCodeOf(List<String> failures) {
+        failures.forEach(failure -> System.out.println("FAILED: " + failure));
+        System.out.println("failures " + failures.size());
+        return failures.isEmpty() ? 0 : 1;
     }
 
     private Scenario draw(long seed) {

@@ -3,6 +3,7 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,6 +58,13 @@ class RotatingAbsenceTest {
         }
         assertThat(hubs.hub(EAST).windowCounts().timesParked()).isGreaterThan(100);
         queries.assertFinalAndRightUpTo((ROUNDS - 1) * TENTHS * AWAY_SECONDS);
+    }
+
+    /** {@code skycube simulate --rotation-hours 24} is the same with 100 sites and rounds of an hour. */
+    @Test
+    void alsoWithARuleASlidingQueryAndRecordsThatExpire() {
+        assertThat(new RotatingAbsenceRun(10, Duration.ofMinutes(20)).run(6, System.out::println))
+                .isEmpty();
     }
 
     private static Sample runRound(TwoHubs hubs) {

@@ -242,6 +242,14 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         panes = new MemoryPaneStore();
     }
 
+    /** The size of the totals that it keeps of expired records, since a hub still needs them. */
+    public long retainedBytes() {
+        return panes.list().entrySet().stream()
+                .filter(file -> file.getKey().startsWith("retained-"))
+                .mapToLong(file -> file.getValue())
+                .sum();
+    }
+
     public RetentionHorizon horizon() {
         return records.horizon();
     }

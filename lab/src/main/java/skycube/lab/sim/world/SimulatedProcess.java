@@ -11,8 +11,6 @@ import skycube.wire.Endpoint;
 
 /** A process and its clocks. Work that is posted to it waits while it is paused, and is lost when it dies. */
 public final class SimulatedProcess {
-    private static final long POLL_MILLIS = 50;
-
     private final VirtualTimeScheduler timeline;
     private final SplittableRandom random;
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
@@ -20,6 +18,7 @@ public final class SimulatedProcess {
     private Executor tasks = Runnable::run;
     private String name;
     private @Nullable Endpoint endpoint;
+    private long pollMillis = 50;
     private int life;
     private long bornAt;
     private long skewMillis;
@@ -77,6 +76,11 @@ public final class SimulatedProcess {
     /** From now on one poll takes all the messages of 50 ms, as in a busy process. More peers then make no more turns. */
     public void pollAtFixedRate() {
         pollsAfterEachMessage = false;
+    }
+
+    /** Idle polls are most of a simulation's work. Fewer make it faster, and the process's timers that much less exact. */
+    public void pollEvery(long millis) {
+        pollMillis = millis;
     }
 
     public void pause() {
@@ -150,6 +154,6 @@ public final class SimulatedProcess {
     }
 
     private void tick() {
-        turn(POLL_MILLIS, _ -> tick(), true);
+        turn(pollMillis, _ -> tick(), true);
     }
 }

@@ -32,7 +32,6 @@ import skycube.wire.VoteRequest;
  * another node extends, and which each node applies at its own pace. A deposed leader may not know it for a while.
  */
 public final class SimulatedSite {
-    private static final long TICK_MILLIS = 100;
     private static final long LATENESS_MILLIS = 2_000;
 
     private record Reign(SimulatedNode leader, SealPolicy policy) {}
@@ -47,6 +46,7 @@ public final class SimulatedSite {
     private @Nullable Reign reign;
     private boolean expires;
     private SimulatedLog log = new SimulatedLog();
+    private long tickMillis = 100;
     private long electionAt;
     private long notedAt;
 
@@ -60,7 +60,13 @@ public final class SimulatedSite {
                 .limit(3)
                 .toList();
         nodes.forEach(node -> world.timeline().after(random.nextInt(500), node::start));
-        world.timeline().every(TICK_MILLIS, this::tick);
+        world.timeline().after(tickMillis, this::tick);
+    }
+
+    /** From now on it seals, elects and polls its leader only that often, and its followers more seldom. No node may fail. */
+    public void tickEvery(long millis) {
+        tickMillis = millis;
+        nodes.forEach(node -> node.machine().pollEvery(node.believesItLeads() ? millis : 10 * millis));
     }
 
     public ClusterLayout.Site layout() {
@@ -177,6 +183,7 @@ public final class SimulatedSite {
             inTouch.get(random.nextInt(inTouch.size())).catchUp();
         }
         nodes.forEach(node -> node.follow(leader()));
+        world.timeline().after(tickMillis, this::tick);
     }
 
     private void seal(Reign reign, List<SimulatedNode> inTouch) {

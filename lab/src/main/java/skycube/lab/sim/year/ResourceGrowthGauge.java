@@ -3,7 +3,7 @@ package skycube.lab.sim.year;
 import java.util.List;
 
 /** What is measured each month at the hub and the site that never restart, and how much each may seem to grow. */
-enum ResourceGrowthGauge {
+public enum ResourceGrowthGauge {
     HUB_HEAP("hub heap KB", 5, 16),
     HUB_KEYS("hub keys, no finals", 5, 16),
     HUB_STORE("hub store KB, no finals", 5, 2),
@@ -45,7 +45,7 @@ enum ResourceGrowthGauge {
     }
 
     /** Compares the last third of the months with the third before it. The first third is for the bounds to fill. */
-    static boolean keepsGrowing(List<Long> byMonth, double percent, long slack) {
+    public static boolean keepsGrowing(List<Long> byMonth, double percent, long slack) {
         // An even number, because the months alternate between a retirement and a write-off.
         int third = Math.max(1, byMonth.size() / 6 * 2);
         int last = byMonth.size() - third;

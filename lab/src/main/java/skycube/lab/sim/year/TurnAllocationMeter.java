@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 
 /** Measures the turns of one node. The bytes that they allocate stand for their work, since no other load changes those. */
-final class TurnAllocationMeter implements Executor {
+public final class TurnAllocationMeter implements Executor {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private long turns;
@@ -22,11 +22,11 @@ final class TurnAllocationMeter implements Executor {
         turns++;
     }
 
-    long bytesPerTurn() {
+    public long bytesPerTurn() {
         return bytes / turns;
     }
 
-    long microsPerTurn() {
+    public long microsPerTurn() {
         return nanos / turns / 1_000;
     }
 }
