@@ -29,6 +29,6 @@ The runs are in order, and times are in seconds. The last column is how long the
 - The first run's violations were all of freshness: 3,341 for followed queries and 65 for cold reads. The lab itself stood
   still for 14% of that run, against 4 to 6% of the others.
 - The new version's runs sent 5 to 8% more bytes in each pair. Bytes also rose as the host grew quiet, perhaps because sites
-  report more often to a hub that keeps up. These runs cannot tell the two causes apart.
+  report more often to a hub that keeps up. These runs cannot tell the two causes apart. [A later trial](../decisions/hub-turn.md#did-the-fixes-of-04-cost-bytes) found no difference.
 - Each run had only 50 s of traffic, warming up included, so its cores do not compare with those of a second minute.
 - No answer was audited, and light sites do not show what the fixes cost at a real site.
