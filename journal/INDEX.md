@@ -102,6 +102,7 @@
 
 ### the hub
 
+- [A cheaper turn and a smaller store, for 300 sites](decisions/hub-turn.md)
 - [A console that does not mislead](decisions/console.md)
 - [A hub for 300 sites](decisions/hub-throughput.md)
 - [A hub under hundreds of sites: what grew with sites times queries](decisions/three-hundred-sites-hub.md)
