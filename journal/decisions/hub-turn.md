@@ -5,7 +5,43 @@ Area: the hub.
 **Problem.** A hub of eight cores fell half a minute behind at 300 sites and 10,000 queries ([where the time went](../runs/where-the-time-goes-at-300-sites.md)).
 [Bundles](bundles.md) and the table coder take work away. This entry is about what they leave: applying and storing reports, evaluating, the one thread, and the heap.
 
-RESULT
+**The target was missed.** A hub now carries 150 sites. At 300 it is as late as before, and it takes 2.3 cores at 60 sites, where one was the aim.
+
+## On a quiet machine
+
+Each hub had 8 of 32 cores and 14 GB. The new hubs also have bundles, unwatched queries and the table coder. Each row is **one run**, with seed 52. Cores and bytes are of the second minute.
+
+```
+bin/skycube bench --light --queries 10000 --follow 1000 --followed-refresh 1 --seconds 120 --seed 52 --sites N
+```
+
+| sites | hubs | cores | followed, s: p50; p99; worst | p99 of the second minute | kB a site-minute | violations | finals audited |
+| --- | --- | ---: | --- | ---: | ---: | ---: | ---: |
+| 60, `--sizes 1,1,2,8` | 0.3.0 | 3.32 | 1.9; 6.6; 13.4 | 5.3 | 1,203 | 0 | 18 |
+| the same | new | 2.34 | 1.7; 4.1; 11.5 | 2.5 | 1,181 | 0 | 22 |
+| 150 | new | 4.39 | 2.0; 7.6; 13.7 | 4.4 | 1,032 | 0 | 45 |
+| 300 | new | 6.00 | 8.3; 25.0; 37.9 | 26.9 | 834 | 1.8 million, of freshness | none |
+| 150, `--fault sites:flood=0.06@45+60 --fault west:kill@70+5` | new | 4.62 | 3.3; **103; 106** | 105 | 2,139 | 0.3 million, and 4,279 windows not final 45 s after the traffic | none |
+
+The last row's cause was not found, and 0.3.0 was not run on it. Its staleness begins at the kill, so it is probably the restarted hub's. The lab took 13 of its 16 cores there.
+An earlier run at 300 sites, without the last five changes below, was 48 to 62 s stale before its flood, and 176 s after a kill in it.
+
+| where the time goes | 60, 0.3.0 | 60 | 150 | 300 |
+| --- | ---: | ---: | ---: | ---: |
+| main thread, %: computing; waiting for a core or other threads; idle | 53; 13; 32 | 47; 9; 44 | 66; 14; 18 | 66; 33; 0 |
+| cores: applying and evaluating, on the workers | 0.87 | 0.66 | 1.43 | 2.18 |
+| decoding | 0.85 | 0.57 | 1.22 | 1.17 |
+| links and readers | 0.37 | 0.38 | 0.55 | 0.35 |
+| the collector | 0.24 | 0.11 | 0.25 | 1.41 |
+| compactions | 0.34 | 0.04 | 0.06 | 0.06 |
+| receipt to a hub's disk, s: half; 90% | 1.6; 2.3 | 0.7; 1.4 | 1.0; 2.4 | 5.9; 12.1 |
+| receipt to shown | 1.9; 3.2 | 1.7; 2.3 | 2.0; 3.8 | 8.3; 16.1 |
+
+**Why.** The design had counted on five times fewer reports. In these two minutes a site still sends 700 a second, and later 530, and each costs about 5 µs after decoding, nearly all in cache misses.
+At 150 sites' cost, 300 need over 8 cores. The bare data path takes 0.5, so the roofline is some sixteen times away. At 300 about half of the main thread's work was serial in a profile on the busy machine.
+
+**What to do next:** find why a hub that restarts in a flood stays stale; apply a frame's small reports site by site, into flat tables, while the decoder still has them in its cache; and ration new names at a cold start.
+Half of the answers are also shown a second after they are on disk, where it was 0.3 s. That may be the wait for stragglers, and was not looked into.
 
 ## Each change by itself
 
@@ -29,7 +65,7 @@ bin/skycube bench --light --sites 150 --originals 5 --sizes 200,20,1000,200,1 --
 | Turns are spaced by the number of connections | turns a second at rest, likewise | 190 to 270 | about 100 |
 | A late hub takes a listing's first names for no flood | the listing's final, 90% by, in s | 17.7, at 100 sites | 5.1 |
 
-These came after the first run on a quiet machine had failed, and were measured only together, in the last run:
+These came after the first run on a quiet machine had failed, and were measured only together, above:
 
 - **Arrivals get half as long as the last poll took.** They had 20 ms between turns, however long those were. The other hub and all readers each count as one sender, so they were served last.
 - **A turn's share of evaluations grows with the time since the last.** With 256 unread windows to a turn of 1.5 s, the finals of a minute's end took half a minute, and their totals stayed in memory.
@@ -48,7 +84,7 @@ The pace that a hub grants was left alone. It limits only top-ups: each site may
 
 ## The heap's shares
 
-Parts that gain nothing from a large heap now have a ceiling in `HeapShare`, where their users' own ceilings moved too. At 14 GB the shares add up to under 1.8 heaps, and at 3 GB still to about 2.5.
+Parts that gain nothing from a large heap now have a ceiling in `HeapShare`, where their users' own ceilings moved too. At 14 GB the shares add up to under 1.8 heaps. A small heap's are as before.
 The decoders' models, at about 12 MB a site, are in no share. [One pool](heap-shares.md) is still the right end.
 
 ## Not built
@@ -57,7 +93,7 @@ The decoders' models, at about 12 MB a site, are in no share. [One pool](heap-sh
   evaluations, and they read totals, write to the store and serve followers. So "sync before show" would have needed a gate on every output in place of the one on reading.
 - **Histograms kept merged, and upper bounds shared between plans.** They are 33 and 22 ms of 3,300 at 150 sites.
 - **One evaluation a refresh.** A followed window is evaluated 1.2 times a refresh already, and less often when the hub is behind.
-- **One table for all sites of a small view.** At 300 sites a hub has 1.5 million `SiteTotals`, and their objects are 0.5 GB of 3.5. Their cache misses matter more: see above.
+- **One table for all sites of a small view.** At 300 sites a hub has 1.5 million `SiteTotals`, and their objects are 0.5 GB of 3.5. Their cache misses matter more.
 
 ## What failed
 
