@@ -185,6 +185,7 @@
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)
+- [Checks of takeovers and shared slides](runs/checks-of-takeovers-and-slides.md)
 - [Do the tests fail without their fixes?](runs/tests-without-their-fixes.md)
 - [Following the documents, exactly and with one slip](runs/operator-checks.md)
 - [Ninety minutes under load and random faults](runs/soak.md)
@@ -731,6 +732,7 @@
 
 ### the hub
 
+- [A bound widened at equal coverage](bugs/0.4.0/wider-cap-at-equal-coverage.md)
 - [A hub did not copy the final that its reader had seen](bugs/0.4.0/final-not-copied-for-reader.md)
 - [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
 - [Hubs that had heard no site acknowledged changes without a quorum](bugs/0.4.0/hubs-alone-acknowledge.md)

@@ -136,7 +136,7 @@ final class SiteUpperBounds {
     void onStatus(Status news, boolean replacesCaps) {
         Withheld withheld =
                 news.withheld() != null && !replacesCaps && !news.fresh() && withheld() instanceof Withheld earlier
-                        ? news.withheld().with(relativeCapsAfter(earlier, news.withheld()))
+                        ? withCapsOf(earlier, news.withheld())
                         : news.withheld();
         withheld = withheld == null || replacesCaps
                 ? withheld
@@ -240,12 +240,14 @@ final class SiteUpperBounds {
         }
     }
 
-    /** At equal coverage the earlier caps still hold, and an answer that they have made exact must stay so. */
-    private static List<RelativeCap> relativeCapsAfter(Withheld earlier, Withheld news) {
-        return Stream.concat(earlier.relativeCaps().stream(), news.relativeCaps().stream())
+    /** At equal coverage the earlier caps still hold. A site's later ones can be wider, as while it merges what it has loaded. */
+    private Withheld withCapsOf(Withheld earlier, Withheld news) {
+        List<RelativeCap> relative = Stream.concat(earlier.relativeCaps().stream(), news.relativeCaps().stream())
                 .distinct()
                 .limit(RelativeCap.MAX_COUNT)
                 .toList();
+        long[] plain = requireNonNull(tighter(earlier.caps(), news.caps()));
+        return new Withheld(plain, news.totals(), news.pressed(), news.coarse(), relative, news.keys());
     }
 
     /** At equal coverage both are true, since what is known has only grown. */

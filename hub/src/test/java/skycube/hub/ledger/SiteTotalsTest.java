@@ -41,6 +41,20 @@ final class SiteTotalsTest {
     }
 
     @Test
+    void aWiderCapAtEqualCoverageWidensNoBoundAlsoOnDisk() {
+        SiteTotals siteTotals = withheld();
+        siteTotals.begin(new FrameChainId(1, 0), 2, false, status(false, 8, 2));
+        var out = new ByteWriter();
+        siteTotals.write(out);
+        var reread = new SiteTotals(SHAPE, WINDOW);
+        reread.read(new ByteReader(out.toArray()));
+
+        assertHasTheBounds(siteTotals);
+        assertHasTheBounds(reread);
+        assertThat(reread.furthest(GROUP, 0)).isEqualTo(10);
+    }
+
+    @Test
     void aCopyAboutTheSameRecordsBringsBothBounds() {
         var siteTotals = new SiteTotals(SHAPE, WINDOW);
         siteTotals.begin(new FrameChainId(2, 0), 0, true, status(true, Fold.UNBOUNDED, 10));
