@@ -31,8 +31,11 @@ public final class AlertRuleJson {
                 .as(Times::duration, 0L);
         alert.get("for").require(forMillis <= MAX_FOR_MILLIS, "must be 30d at most");
         double tolerance = alert.get("tolerate_missing").as(Shares::tolerance, 0.0);
-        return Optional.of(
-                new AlertRule(forMillis, texts(alert.get("labels")), texts(alert.get("annotations")), tolerance));
+        return Optional.of(new AlertRule(
+                forMillis,
+                texts(alert.get("labels"), "a label's"),
+                texts(alert.get("annotations"), "an annotation's"),
+                tolerance));
     }
 
     public static ObjectNode write(AlertRule rule) {
@@ -45,11 +48,12 @@ public final class AlertRuleJson {
         return rule.tolerateMissing() > 0 ? json.put("tolerate_missing", rule.tolerateMissing()) : json;
     }
 
-    private static SortedMap<String, String> texts(ConfigValueReader given) {
+    /** @param whose such as "a label's" */
+    private static SortedMap<String, String> texts(ConfigValueReader given, String whose) {
         given.require(!given.isPresent() || given.value().isObject(), "expected keys and values");
         given.require(given.value().size() <= AlertRule.MAX_LABELS, "may be " + AlertRule.MAX_LABELS + " at most");
         var texts = new TreeMap<String, String>();
-        given.value().fieldNames().forEachRemaining(name -> texts.put(name, valueOf(name, given.get(name))));
+        given.value().fieldNames().forEachRemaining(name -> texts.put(name, valueOf(name, given.get(name), whose)));
         return texts;
     }
 
@@ -71,10 +75,11 @@ public final class AlertRuleJson {
         });
     }
 
-    private static String valueOf(String name, ConfigValueReader label) {
+    private static String valueOf(String name, ConfigValueReader label, String whose) {
         label.require(
                 LabelSanitizer.isName(name) && !name.startsWith("__") && name.length() <= MAX_NAME_LENGTH,
-                "Alertmanager takes a name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
+                "Alertmanager takes " + whose
+                        + " name only if it has letters, digits and '_', and begins with no digit and no '__'. It may have "
                         + MAX_NAME_LENGTH + " characters");
         String value = label.text();
         label.require(

@@ -217,7 +217,11 @@ class RandomMaintenanceSlipsTest {
                 PATIENCE,
                 () -> hub.put("/v1/queries/paths", query).isOk());
         longPaths.get(site).set(250);
-        Wait.until(hub + " to write a table", PATIENCE, () -> !tables.containsAll(Folders.find(data, ".sst")));
+        Wait.until(hub + " to write a table", PATIENCE, () -> {
+            // Sites send a query's small groups only while somebody reads it.
+            hub.get("/v1/queries/paths/windows/" + Span.sliceOf(since + 280_000) + "?limit=0");
+            return !tables.containsAll(Folders.find(data, ".sst"));
+        });
         Wait.until(
                 hub + " to delete the query",
                 PATIENCE,

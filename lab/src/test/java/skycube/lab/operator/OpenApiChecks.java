@@ -103,7 +103,11 @@ abstract class OpenApiChecks {
         exerciseHub(settled);
         exerciseSite(settled);
 
-        assertThat(succeeded).containsAll(operations("hub")).containsAll(operations("site"));
+        // Neither of two sites can be drained, so DrainedSiteTest checks that reply.
+        var others = operations("hub").stream()
+                .filter(route -> !route.endsWith("/drain"))
+                .toList();
+        assertThat(succeeded).containsAll(others).containsAll(operations("site"));
     }
 
     private void exerciseHub(long settled) throws Exception {
@@ -151,6 +155,7 @@ abstract class OpenApiChecks {
         expect(200, "hub", "POST /v1/confirm-release", "", null);
         expect(200, "hub", "GET /v1/alerts?limit=1", "", null);
         expect(200, "hub", "POST /v1/sites/{site}/accept-loss", "s0", null);
+        expect(409, "hub", "POST /v1/sites/{site}/drain", "s0", "{\"for\": \"1h\"}");
         expect(404, "hub", "POST /v1/sites/{site}/write-off", "nowhere", "{\"from\": 0}");
         expect(400, "hub", "POST /v1/sites/{site}/write-off", "s0", "{\"from\": 1799161934}");
         // A site stops voting at its write-off, and TroubleChecks needs the vote of s0.
