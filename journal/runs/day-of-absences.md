@@ -14,9 +14,12 @@ An hour takes about 68 s of one core.
 | 6 | 19,329 | 35 | 44 | 33 | 329,255 | 995 | 8 | 600 |
 | 9 | 19,388 | 36 | 44 | 33 | 329,323 | 998 | 8 | 600 |
 | 12 | 19,343 | 40 | 44 | 33 | 329,225 | 1,001 | 8 | 600 |
+| 15 | 19,362 | 38 | 44 | 33 | 329,170 | 998 | 8 | 600 |
+| 18 | 19,366 | 49 | 44 | 34 | 329,294 | 1,003 | 8 | 600 |
+| 21 | 19,345 | 51 | 43 | 33 | 329,282 | 1,001 | 8 | 600 |
 
 The figures are the first hub's. After each hour, both hubs had to have every final of the hour that ended two hours earlier.
-These are the first 12 hours of a run that had not ended when this was written, so its finals had yet to be recounted. They are at 10 sites, in `RotatingAbsenceTest`.
+These are the first 21 hours of a run that had not ended when this was written, so its finals had yet to be recounted. They are at 10 sites, in `RotatingAbsenceTest`.
 Nothing in the product needed mending for this run. The heap is an estimate of what the hub keeps reachable. At 10 sites, no field of the hub grew steadily over six hours.
 
 **What it leaves out.** To fit, sites are polled every 2.5 s and hubs every second, and a site has two nodes. So it checks no time limit. No node fails, and the rule's pages are not judged.
@@ -49,5 +52,6 @@ These are the bytes by which the hub's keys and values, and a leader's `retained
 | `--operators` 9001..9025 and 209001..209015 | none |
 | `--operators` 300501..300525, with drains | 300516: both hubs were emptied while a site was off, which is [a known issue](../../docs/known-issues.md#a-request-with-after-can-be-503-for-more-than-15-s) |
 | `--operators --visits` 400501..400515 | none |
+| `--bundles` 7001..7008; `--operators --bundles --visits` 301001..301006 | none |
 
 Four earlier seeds showed [one fault of the judge and one of the hub](../bugs/0.4.0/final-not-copied-for-reader.md).
