@@ -14,7 +14,7 @@ and rolls back its nodes, leaders first, and a hub. Heaps are 384 MB.
 | `storm`, seed 940271 | crowded by the next run and the simulator | 29,394 answers, none wrong. **Fails time limits:** 44 s stale at worst, and exact answers without `final` for up to 43 s. Not repeated on free cores |
 | `takeover`, seed 940272, followers made to rehearse without end | the same | Two kills, none wrong. **Fails time limits:** 218 s stale, and 28 of 122 finals were still owed. The leader's link thread got 17 s of CPU in 315 s of work |
 | The same seed, without rehearsals | free | Six kills, 13.3 s stale at worst, all finals made. **Two revisions regressed.** Seven answers were too wide just after a kill, a known issue |
-| The same, after the cure | free | Five kills were recorded. The check had not ended when this was written |
+| The same, after the cure | Five kills, 12.5 s stale at worst, nothing wrong or regressed in 6,497 answers. Three were too wide just after a kill, a known issue |
 | `rollback`, seed 940273 | shared with a checker | 11,030 answers, none wrong or regressed, 14.4 s stale at worst. Seven were too wide after restarts, one `/metrics` took 1,007 ms, and one mark came 0.3 s late |
 | `failover --kills 3 --rate 30000`, 10,000 queries, 1 GB | shared with a test suite | The audit ran to its end: 172 finals and 73 open answers right. **Stalest 25.0, 13.5 and 11.4 s** |
 | `failover --flood --kills 3 --rate 20000 --queries 1500`, 384 MB, rehearsing without end | shared with that and the next | 172 finals and 77 open answers right. **Stalest 18.7, 24.2 and 41.5 s**, and a receipt took 11.9 s |
