@@ -17,10 +17,10 @@ An hour takes 65 to 95 s of one core on a busy machine.
 | 15 | 19,362 | 38 | 44 | 33 | 329,170 | 998 | 8 | 600 |
 | 18 | 19,366 | 49 | 44 | 34 | 329,294 | 1,003 | 8 | 600 |
 | 21 | 19,345 | 51 | 43 | 33 | 329,282 | 1,001 | 8 | 600 |
-| 22 | 19,347 | 49 | 44 | 33 | 329,127 | 1,006 | 8 | 600 |
+| 24 | 19,380 | 49 | 44 | 34 | 329,216 | 1,002 | 8 | 600 |
 
 The figures are the first hub's. After each hour, both hubs had to have every final of the hour that ended two hours earlier.
-These are the first 22 hours of a run that had not ended when this was written, so its finals had yet to be recounted. They are at 10 sites, in `RotatingAbsenceTest`.
+The run lasted 24 hours. Then, with all sites back for five minutes, all 14,382 finals of the two hubs agreed with a recount of the records.
 Nothing in the product needed mending for this run. The heap is an estimate of what the hub keeps reachable. At 10 sites, no field of the hub grew steadily over six hours.
 
 **What it leaves out.** To fit, sites are polled every 2.5 s and hubs every second, and a site has two nodes. So it checks no time limit. No node fails, and the rule's pages are not judged.

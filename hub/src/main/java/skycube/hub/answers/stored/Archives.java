@@ -85,11 +85,17 @@ final class Archives {
         ArchivedRows rows = rows(archive, IntStream.range(0, archive.blocks()), KeyFilter.ALL);
         synchronized (decoded) {
             decodedBytes += decoded.putIfAbsent(id, rows) == null ? rows.memoryBytes() : 0;
-            while (decodedBytes > cacheBytes && decoded.size() > 1) {
+            while (decoded.size() > 1
+                    && (decodedBytes > cacheBytes
+                            || !isStored(decoded.firstEntry().getKey()))) {
                 decodedBytes -= decoded.pollFirstEntry().getValue().memoryBytes();
             }
         }
         return rows;
+    }
+
+    private boolean isStored(Id id) {
+        return of(id.series).stream().anyMatch(archive -> archive.id() == id.id);
     }
 
     /** The changes that store that archive, with its blocks and then their ranges. */
