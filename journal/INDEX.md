@@ -213,6 +213,7 @@
 ### the hub
 
 - [A day with a tenth of the sites always away](runs/day-of-absences.md)
+- [A hub that is killed in a flood stays stale, in 0.3.0 too](runs/hub-killed-in-a-flood-at-60-sites.md)
 - [Checks of the catalog's quorum](runs/catalog-quorum-checks.md)
 
 ## bugs/0.1.0
