@@ -197,6 +197,7 @@
 - [Sixty real sites, a third time](runs/sixty-sites-third-run.md)
 - [Sixty real sites, flooded, with a hub lost](runs/sixty-sites-again.md)
 - [The baseline](runs/baseline.md)
+- [The checks after bundles, drains, archives and the new takeover](runs/checks-after-bundles-and-drains.md)
 - [The checks after the fixes for 0.3.0](runs/check-after-the-fixes.md)
 - [The checks after the known losses were mended](runs/checks-after-the-known-losses.md)
 - [The failing seeds, sorted by cause](runs/causes-of-failing-seeds.md)

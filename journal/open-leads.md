@@ -21,7 +21,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | lab | The large Spin case of three sites and two attempts has not run to its end since `votes.pml` was changed, nor has `lab/check`'s `farewells` since its edit |
 | hubs | With three sites, a hub away and one site on 64 kbit/s, exact answers [lacked `final` for up to 37 s](runs/checks-after-the-known-losses.md). Every site must record a final then |
 | lab | `simulate --operators --seeds 8201727`: the judge probably counts a deletion's sites after one of them has lost its log |
-| tests | `bin/test --quick` takes about 9 minutes on eight cores. Its jobs are packed by the times of the full run, and more tests need `@Slow` |
+| tests | `bin/test --quick` took about 9 minutes on eight cores. Some 220 more tests are `@Slow` now, and it was not timed again |
 | history | An emptied hub copied all, a quarter and none of its archives in bulk in three tries, and the rest window by window. `keep: 400d` is echoed as `9600h`. The heading of `answers.NAME` names no drained site |
 | history | Fifty readers at once took 5 to 9 s on three busy cores, where the aim is 2 s. No run was on a quiet machine. Results of outer SQL are stored twice |
 | hubs | Bundles halve the reports, where a fifth was hoped for: queries with another group column or a percentile stay alone. Syncing while evaluating, shared bounds and flat small views [are not built](decisions/hub-turn.md) |
@@ -29,6 +29,7 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | sites | A takeover takes 12.7 s, and 14.4 s in a flood, where the aims are 8 and 12. Its slowest receipt and the site's CPU [grew](decisions/failover.md) |
 | sites | Sliding queries of 60 slides had windows that were not final 20 s after the traffic, also before slides were shared |
 | alerts | `SkycubeProducerSilent` paged for 5 s at a drain's end, for a healthy shipper |
+| hubs | **A hub that restarts in a flood of 60 sites leaves answers over 85 s stale,** [in 0.3.0 too](runs/hub-killed-in-a-flood-at-60-sites.md). `RenewalQueue`'s pace is suspected |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,
