@@ -187,6 +187,7 @@
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)
 - [Checks of takeovers and shared slides](runs/checks-of-takeovers-and-slides.md)
 - [Do the tests fail without their fixes?](runs/tests-without-their-fixes.md)
+- [Earlier releases side by side](runs/earlier-releases-side-by-side.md)
 - [Following the documents, exactly and with one slip](runs/operator-checks.md)
 - [Ninety minutes under load and random faults](runs/soak.md)
 - [One table of rules, faults and pages](runs/pages-of-each-rule.md)
@@ -208,6 +209,7 @@
 - [What new seeds found after the sites began to vote](runs/new-seeds-after-the-vote.md)
 - [What the fixes for 0.3.0 cost in a steady state](runs/cost-of-the-fixes.md)
 - [What the fixes of 0.4 cost at the hub](runs/cost-of-the-fixes-of-0.4.md)
+- [What the independent checks had found by release 0.3](runs/independent-checks-summary.md)
 - [What was kept of the work that did not land](runs/recovered-work.md)
 - [Where the time goes at 300 sites, before the hub is rebuilt](runs/where-the-time-goes-at-300-sites.md)
 

@@ -25,7 +25,7 @@ the point of the run, and the records that the audit reads afterwards. So the pa
 whole and half a retention before the run. When the run can start is not known until most of the past is made. So the second span
 is placed late, by the time that the first took, and the retention is then set to what lines both up.
 
-[docs/lab.md](../../docs/lab.md#an-old-cluster) lists what is lighter than in a real old cluster.
+[docs/lab.md](../../lab/README.md#an-old-cluster) lists what is lighter than in a real old cluster.
 
 ## What the aged bench does, and where it is lighter than a real past
 

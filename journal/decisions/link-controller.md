@@ -22,7 +22,7 @@ link's 250 kB/s. The *fine* ladder has twice as many levels, and steps up after 
 One site at 200,000 records/s with the three headline queries. A flood of 3 million keys a minute needs about 280 kB/s.
 The usual flood of 2 million does not serve here: it takes 187 kB/s, which fits a 2 Mbit/s link. The squeeze is from
 2,500 to 250 kB/s; the wobble is another rate from 125 to 500 kB/s every 2 to 8 s. All is in virtual time, one seed,
-with no wrong answer. [docs/lab.md](../../docs/lab.md#trials) defines the columns.
+with no wrong answer. [docs/lab.md](../../lab/README.md#trials) defines the columns.
 
 ```
 bin/skycube trial --sites 1 --minutes 2 --designs built,ladder,fine_ladder \

@@ -2,7 +2,7 @@
 
 Area: tests and the lab.
 
-How to run it, and what it covers, is in [docs/simulator.md](../../docs/simulator.md).
+How to run it, and what it covers, is in [docs/simulator.md](../../lab/simulator.md).
 
 ## Choices
 

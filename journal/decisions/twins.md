@@ -64,4 +64,4 @@ These ran once each on four shared cores, so their timing says little.
 | 300 sites, 100 harsh queries, 30 sites cut off for a minute, then a hub killed | all final and none wrong, but up to 40 s stale |
 | 1,000 sites, 20 queries | all final and none wrong, but up to 23 s stale |
 
-No flood has run at 300 sites. [The manual](../../docs/lab.md#twins) lists what twins leave out.
+No flood has run at 300 sites. [The manual](../../lab/README.md#twins) lists what twins leave out.

@@ -2,7 +2,7 @@
 
 Area: tests and the lab.
 
-[promises-checked.md](../../docs/promises-checked.md) says how to run the check today. This entry has its history up to release 0.1.0, with the
+[promises-checked.md](../../lab/check/README.md) says how to run the check today. This entry has its history up to release 0.1.0, with the
 check as it was then. [The check of leases, votes and alerts](check-of-leases-and-votes.md) goes on from there.
 
 This check was written from the documents alone, without reading Skycube's sources. It shares no code with the product
@@ -198,7 +198,7 @@ The rates are a small fraction of those that Skycube is built for, and all nodes
 ### Recorded histories, before and after the mending of bugs
 
 A second independent check, which is not in this repository, records what clients send and get back while real processes fail, and holds
-that against [the numbered promises](../../docs/promise-list.md). **No run in this first table lost or doubled a record, gave a false bound or a wrong final, or regressed.
+that against [the numbered promises](../../lab/check/promises.md). **No run in this first table lost or doubled a record, gave a false bound or a wrong final, or regressed.
 But each failed a lesser check.** Each had three cores, which were often saturated, so a missed time limit proves little.
 
 | scenario, seed | commit | what failed |

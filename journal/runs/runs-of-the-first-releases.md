@@ -6,7 +6,7 @@ Area: tests and the lab.
 
 Each run is of the commit that it names. The worse runs are here too, and a run's answers were audited unless it says otherwise.
 The audit does not judge how narrow bounds are. A kB is 1,000 bytes of TCP payload on a site's link, both ways, TLS included.
-[lab.md](../../docs/lab.md) defines the other figures. CPU and memory were read
+[lab.md](../../lab/README.md) defines the other figures. CPU and memory were read
 from outside the nodes. Machines are noisy, so compare only within a table.
 
 ## One site
@@ -79,7 +79,7 @@ bin/skycube site-cost --warm-up 66 --seconds 10 40 4 4,leader,binary
 
 ## An old cluster beside a new one
 
-`bin/skycube bench --sites 1 --seed N`, with and without [`--age 3d`](../../docs/lab.md#an-old-cluster), at 7e4b93e. Each of three virtual machines of
+`bin/skycube bench --sites 1 --seed N`, with and without [`--age 3d`](../../lab/README.md#an-old-cluster), at 7e4b93e. Each of three virtual machines of
 8 cores ran both, one after the other, with the seeds 714, 715 and 716. No run had a violation.
 
 | | new | three days old |
@@ -98,7 +98,7 @@ for most of that; we have not profiled it.
 
 Full size: every site took 200,000 real records a second, under 400 queries that were all followed at both hubs. A site's
 three nodes, its load and its shaper **shared one virtual machine** of 4 or 6 cores. Hubs had 8 cores each. Each site
-recomputed one minute from its raw records. [lab.md](../../docs/lab.md#many-machines) has the steps, and these were the arguments:
+recomputed one minute from its raw records. [lab.md](../../lab/README.md#many-machines) has the steps, and these were the arguments:
 
 ```
 # 6 sites
@@ -156,8 +156,8 @@ were printed belong to the run's first second.
 ## Real hubs and light sites
 
 One run each, with 400 queries followed at both hubs. Rows are not audited. *Apart* means that each hub had a virtual
-machine of 8 cores, and the [light sites](../../docs/lab.md#light-sites) three or eight more. Otherwise all shared one machine of 32 cores. These
-are the arguments, after `--light`, for `bin/skycube bench` or a run on [many machines](../../docs/lab.md#many-machines):
+machine of 8 cores, and the [light sites](../../lab/README.md#light-sites) three or eight more. Otherwise all shared one machine of 32 cores. These
+are the arguments, after `--light`, for `bin/skycube bench` or a run on [many machines](../../lab/README.md#many-machines):
 
 ```
 faults   --sites 60 --queries 400 --seconds 300 --seed 42 --fault hubs:squeeze=0.1@50+60 --fault east:kill@130+30 --fault s0,…,s19:cut@200+60

@@ -3,7 +3,7 @@
 Area: tests and the lab.
 
 The simulator's seeds last minutes, and never expire or retire anything. `simulate --days` runs one cluster for a year or more;
-[the simulator's page](../../docs/simulator.md#a-year) says what happens in it.
+[the simulator's page](../../lab/simulator.md#a-year) says what happens in it.
 
 ## The result
 

@@ -196,7 +196,7 @@ paths:
           description: Delete only the query with this id, so that a repeat at either hub touches no other.
           schema: {type: string, pattern: "^[0-9a-f]{16}$"}
       responses:
-        "204": {description: Two machines know that it is deleted.}
+        "204": {description: A quorum of the sites knows that it is deleted.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/queries/{name}/windows/{start}:
     get:
@@ -303,7 +303,7 @@ paths:
                   group_expressions: {type: object, additionalProperties: {type: string}, description: "By group column that shows no dimension, its SQL over a record."}
                   dimensions: {type: object, additionalProperties: {type: string}, description: "By group column, the dimension that it shows."}
                   sites: {$ref: "#/components/schemas/Names"}
-                  shared_with: {$ref: "#/components/schemas/Names"}
+                  shared_with: {$ref: "#/components/schemas/Names", description: The queries that would share the view.}
                   column_types: {$ref: "#/components/schemas/Names"}
                   at_sites:
                     type: array
@@ -545,7 +545,8 @@ components:
               window: {$ref: "#/components/schemas/Duration", default: 1m}
               slide: {$ref: "#/components/schemas/Duration"}
               refresh: {$ref: "#/components/schemas/Duration", default: 5s}
-              live: {enum: [exact, bounded], default: exact}
+              live: {enum: [exact, bounded, on_demand], default: exact}
+              keep: {$ref: "#/components/schemas/Duration"}
               since: {type: integer}
               alert: {$ref: "#/components/schemas/AlertRule"}
 
@@ -633,14 +634,15 @@ components:
         window: {$ref: "#/components/schemas/Duration"}
         slide: {$ref: "#/components/schemas/Duration"}
         refresh: {$ref: "#/components/schemas/Duration"}
-        live: {enum: [exact, bounded]}
+        live: {enum: [exact, bounded, on_demand]}
+        keep: {$ref: "#/components/schemas/Duration"}
         from: {type: integer, description: The start of the first window that is answered.}
         alert: {$ref: "#/components/schemas/AlertRule"}
-        owner: {type: string}
+        owner: {type: string, description: The name of the token that added it.}
         created_at: {type: integer}
-        view: {type: string}
+        view: {type: string, description: What sites total for it.}
         shared_with: {type: integer, description: How many other queries use its view.}
-        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: What the view costs; by site.}
+        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: "What the view has lately cost on the link, by site. Beyond 25,000 pairs of a site and a query, the list and /metrics give only the sum, as the site `*`."}
         state: {type: string, description: "`running`, or `suspended: ` and the reason."}
         lacking_windows: {type: array, items: {type: integer}, description: The starts of the first 100 windows that it lacks while suspended.}
     Texts: {type: object, additionalProperties: {type: string}}
@@ -650,6 +652,8 @@ components:
       properties:
         for: {$ref: "#/components/schemas/Duration", default: 0s}
         labels: {$ref: "#/components/schemas/Texts"}
+        annotations: {$ref: "#/components/schemas/Texts"}
+        tolerate_missing: {type: number, minimum: 0, exclusiveMaximum: 1, description: The share of records that missing sites may have had.}
     Alert:
       type: object
       required: [labels, state, annotations, since]
@@ -666,6 +670,7 @@ components:
         firing: {type: integer}
         pending: {type: integer}
         undecided: {type: integer}
+        waiting_for: {$ref: "#/components/schemas/Names", description: The sites without which the rule cannot be judged.}
         more: {type: integer}
     Bounds:
       type: object
@@ -740,7 +745,7 @@ components:
         role: {type: string, description: That token's role. One with a condition gets no member beyond this.}
         waiting_for: {type: [string, "null"], description: Why the hub does not serve yet.}
         fleet_version: {type: integer, description: 0 until the hub has heard of the fleet or founded it.}
-        warnings: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: "Notes for an operator, such as that the hub lacks a quorum."}
         copying_finals: {type: boolean, description: Whether the other hub may have the only copy of some final answers.}
         fleet_confirmed: {type: boolean, description: "False while the hub may have missed a change of the fleet, and makes no final answer."}
         peer: {type: [string, "null"]}
@@ -782,7 +787,7 @@ components:
               before: {type: string, description: The region that it had until then.}
         route: {type: [string, "null"], description: The hub that its reports come through.}
         reachable: {type: boolean}
-        retired: {type: boolean, description: It has not begun or has left and owes nothing.}
+        retired: {type: boolean, description: "Its nodes may be stopped, because its service has not begun or is wholly over."}
         refused: {type: [string, "null"], description: Why the hub takes none of its reports.}
         since: {type: [integer, "null"]}
         until: {type: [integer, "null"]}
@@ -797,13 +802,13 @@ components:
         needed_from: {type: integer, description: This hub has the final answers of the site's windows that start before this.}
         keeps_for: {type: array, items: {type: string}, description: The absent hub and the first 64 absent sites for which it keeps more than its retention.}
         keeps: {type: [string, "null"], enum: [totals, records, null], description: What it keeps for them.}
-        silent_ms: {type: [integer, "null"]}
-        position: {type: integer}
+        silent_ms: {type: [integer, "null"], description: Since it was last heard.}
+        position: {type: integer, description: How far into its log it has reported.}
         bytes_received: {type: integer}
-        bytes_per_minute: {type: integer}
+        bytes_per_minute: {type: integer, description: What it has lately sent.}
         link_bytes_per_second: {type: integer, description: The site's own estimate.}
-        backlog_bytes: {type: integer}
+        backlog_bytes: {type: integer, description: What it has yet to send.}
         silent_producers: {type: integer, description: Producers with a lease that have fallen silent.}
-        windows_owed: {type: integer, description: Ended windows that it should have completed by now.}
+        windows_owed: {type: integer, description: "Ended windows that wait for it. While it is in reach, only those that ended over 30 s plus its lateness ago."}
         ms_to_final: {type: [integer, "null"], description: Expected from the backlog and the rate.}
         degraded_by: {$ref: "#/components/schemas/Degradations"}

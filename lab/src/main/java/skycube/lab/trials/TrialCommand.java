@@ -32,7 +32,7 @@ import skycube.wire.FrameCodec;
         name = "trial",
         description = {
             "Lab: measure designs against each other in virtual time, on full-rate key sets, with answers recounted.",
-            "It runs every combination of the designs, cases, queries and refreshes. docs/lab.md explains the columns."
+            "It runs every combination of the designs, cases, queries and refreshes. lab/README.md has the columns."
         })
 public final class TrialCommand implements Subcommand, Callable<Integer> {
     private static final Query PATHS = new Query(
