@@ -41,7 +41,7 @@ The five that were printed were over five minutes, sliding by one. About 85 s in
 the `OutboxBudget` and kept only caps. Such a window could not take back what it had sent, so each new chain loaded it again. For 6 to 12 s the site reported no window of that series.
 
 Shared increments now count once, and a window that keeps only caps carries them into the new chain. Tests: `WindowOutboxTest.overlappingWindowsAreChargedOnce…` and
-`HubReturnTest.norIsOneOfWhichTheSiteKeepsOnlyCaps`. With two real flooded sites and such a query, no answer was over 9.4 s stale after a hub's return.
+`HubReturnTest.anOpenWindowOfWhichTheSiteKeepsOnlyCapsIsNotLoadedAgain`. With two real flooded sites and such a query, no answer was over 9.4 s stale after a hub's return.
 
 The returned hub also lacked one final of 120 million rows ten minutes later. `FinalsCopier` asked for one part of 2,048 rows in each round trip, and that final has 59,000.
 It now asks up to 2 MB ahead. We found that by reading. Later, a real hub that heard no site copied a final of 20 million rows from one that was 300 ms away in 34 s, its start included (one run). Test: `HubReturnTest.aLargeFinalIsCopiedManyPartsAtATime`.

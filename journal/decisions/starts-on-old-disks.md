@@ -52,7 +52,7 @@ tell stopped hubs from hubs that have made that window final. Its copy runs the 
 
 ## Both hubs after a reboot: built, and taken out
 
-We later removed the exception for reboots. `CopiedSiteTest.norASnapshot` then passed, and so did the random runs. But two fault tests of
+We later removed the exception for reboots. `CopiedSiteTest.aHubThatWasAwayWhileTheLostHistoryWasWrittenCannotPassASnapshotAlone` then passed, and so did the random runs. But two fault tests of
 `DataLossTest` failed. After a plain power cut with one hub away, the producer has an old batch first in line. So it saved nothing, and the site
 completed no window, until that hub was back.
 

@@ -59,7 +59,7 @@ If every site is overridden, there is no site a, and even the wait does not help
 - The first model of three sites did not finish. Forgetting what can no longer matter, such as a stopped site's votes, took two sites with one reboot from 6,051,170 states to 150,615.
 - A variant that ignores an accepted proposal first *held*: with two attempts, the model stopped every site that either named. It now has a case without overrides, in which all keeps running.
 - A hub that an override took for lost, and that still runs, holds in the model and not in the product. The model's one window has ended, and the override counts it as claimed.
-  Later windows differ, as `HubRemovalTest.alsoIfThatSiteIsOneOfTwo` shows.
+  Later windows differ, as `HubRemovalTest.finalsAreTheSameIfAHiddenSiteOfTwoIsWrittenOff` shows.
 
 ## What the simulator found afterwards
 

@@ -38,7 +38,7 @@ An independent test did the same for these. It did not undo `MissedFinalsFollowe
 | late-windows-restart-for | a late window does not move `since` | `AnswerOrderTest`, `RuleStateTest.theWaitDoesNotRun…` |
 | the same | runs are dropped | `AnswerOrderTest` |
 | the same | a late page does not last | `AlertOutboxTest.aPageForAWindowThatCameLate…` |
-| for-outlasts-clean-windows | an older clean window is ignored | `RuleStateTest.norDoesItKeepAPageFromEnding`. The other named test, `aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait`, passes |
+| for-outlasts-clean-windows | an older clean window is ignored | `RuleStateTest.aRowThatIsTrueOnlyAsEachWindowBeginsDoesNotKeepAPageFromEnding`. The other named test, `aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait`, passes |
 | ratio-rule-with-lookup-is-silent | a product is unknown | `RuleTraitsTest`, 7 cases |
 | rule-added-in-outage-never-fires | the fix | `WholeAnswersTest.aQueryThatIsAdded…` |
 | distinct-rule-silent-in-flood | HAVING is never sure | `SureRowsTest`, 13 |

@@ -20,4 +20,4 @@ windows. Not measured.
 
 The independent check of this fix found that a cut which ended during a restart was still missed by the removal. That is mended.
 
-**Tests.** `AbsentHubTest.westDoesNotRemoveEastUnlessThatIsDeclaredLost`, `LostHubDisksTest.soItDoesIfAQueryBeginsBeforeTheRetention`.
+**Tests.** `AbsentHubTest.westDoesNotRemoveEastUnlessThatIsDeclaredLost`, `LostHubDisksTest.aRebootedHubRemovesTheOtherThoughAQueryBeginsBeforeTheRetention`.

@@ -13,4 +13,4 @@ whose link carries about 35 MB in 15 s at 20 Mbit/s.
 **Why it stays.** After a lost disk no fix is possible: the names are not at that hub, and no link can bring them in time. To answer without them would regress, which
 is worse than waiting. A hub that kept its disk lacks only the frames that it missed, but the site cannot tell which groups those held; [missed-frames](../../decisions/missed-frames.md) has the options.
 
-**Test.** `AfterALargeWindowTest.alsoWhileTheHubsAreApart`, expected to fail.
+**Test.** `AfterALargeWindowTest.afterIsAnsweredWithinFifteenSecondsWhileTheHubsAreApart`, expected to fail.

@@ -13,4 +13,4 @@ meant. So it was with `--replace` and another operator's query. The independent 
 
 **What remains.** Files that fit one by one but not together are added until one is refused, as [the command's description](../../../docs/cli.md#queries-in-files) says.
 
-**Tests.** `CommandChecks.aFolderWithAQueryThatTheCatalogHasNoRoomForChangesNothing` and `norDoesOneThatWouldReplaceAnotherOperatorsQuery`.
+**Tests.** `CommandChecks.aFolderWithAQueryThatTheCatalogHasNoRoomForChangesNothing` and `aFolderThatWouldReplaceAnotherOperatorsQueryChangesNothing`.

@@ -11,4 +11,4 @@ again while empty. The lines in `access.2.log` were never sent, without a word. 
 
 **Cost.** A new neighbour such as `access.443.log` can make the shipper stop and ask, if it appears while nothing of the log can be found.
 
-**Test.** `EasilyMissedLinesTest.soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks`.
+**Test.** `EasilyMissedLinesTest.theOperatorDecidesIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks`.

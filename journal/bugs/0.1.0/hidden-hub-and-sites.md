@@ -18,7 +18,7 @@ The independent attack on this fix found that a site which had been written off 
 If a hub is lost while the other is away for a minute, the unfinished windows of a site that is then written off are 410, even if it was dead all along.
 A one-time question gets all of those. Link protocol 18, with one new message, and one new table in a hub's store. Speed was not measured.
 
-**Tests.** `AbsentHubTest`, from `norIfBothTheSiteAndEastCameAndWent` on. The simulator's judge knows the wider rule.
+**Tests.** `AbsentHubTest`, from `theFinalIsNotMadeAgainIfBothTheSiteAndEastCameAndWent` on. The simulator's judge knows the wider rule.
 
 ## Why the rest has no fix
 

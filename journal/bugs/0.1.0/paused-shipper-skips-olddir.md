@@ -14,4 +14,4 @@ The independent attempt to break that lost the same lines with logrotate's `exte
 **Cost.** One search of the log's folder after each rotation. At first that was one for each log, and with 200 logs in a folder the shipper stood
 still for 72 s, as the independent attempt to break the fix found. The logs of one look now share a listing.
 
-**Test.** `EasilyMissedLinesTest.soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks`.
+**Test.** `EasilyMissedLinesTest.theOperatorDecidesIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks`.

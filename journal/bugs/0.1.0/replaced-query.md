@@ -12,4 +12,4 @@ The independent check of the clients found all three.
 
 **Cost.** A read with `id` always waits for the hub's thread.
 
-**Tests.** `CommandChecks.aReaderWhoNamesAnIdGetsNoAnswersOfAnotherQuery` and `QueryWatchTest.itDoesNotGoOnWithAnotherQueryThatHasTakenTheName`.
+**Tests.** `CommandChecks.aReaderWhoNamesAnIdGetsNoAnswersOfAnotherQuery` and `QueryWatchTest.aWatchDoesNotGoOnWithAnotherQueryThatHasTakenTheName`.

@@ -28,5 +28,5 @@ To demand that consent would close the case, but a site that returns to its righ
 
 **On real processes,** with three sites and one away, `accept-loss` was refused three times and named that site. Once it was back the loss was accepted, and all eight answers were final and right.
 
-**Tests.** In `WindowsSparedByAWriteOffTest`, `aLossWaitsForTheSitesThatKnowWhichWindowsWereClaimed` and `alsoIfSuchASiteStillSeemsInReachWhenTheVoteBegins` failed without the fix.
+**Tests.** In `WindowsSparedByAWriteOffTest`, `aLossWaitsForTheSitesThatKnowWhichWindowsWereClaimed` and `aLossWaitsForASiteThatKnowsTheClaimsAndOnlySeemsInReachWhenTheVoteBegins` failed without the fix.
 `anAcceptedLossSparesTheWindowsThatEndedAfterTheRestore` has one site, and is expected to fail.

@@ -18,4 +18,4 @@ already says how far they have. That mark now also covers a start by `accept-dat
 | An emptied hub says nothing | If it was emptied between the loss and the check, the site would take its silence for a pass |
 | The message names its loss, and the site decides | It changes the link's format, for what the hub can tell by itself |
 
-**Tests.** `CopiedSiteTest.anEmptiedHubMakesNoNewLossOfAnOldOne`, `norDoesAHubThatPassesOnTheOthersWord` and `alsoIfTheSiteOnceLostData`.
+**Tests.** `CopiedSiteTest.anEmptiedHubMakesNoNewLossOfAnOldOne`, `aHubThatPassesOnTheOthersWordMakesNoNewLossOfAnOldOne` and `aSealOfThePresentHistoryIsNoSignOfALossThoughTheSiteOnceLostData`.

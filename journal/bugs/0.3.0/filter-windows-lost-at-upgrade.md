@@ -12,4 +12,4 @@ Area: clients and tests.
 
 **Cost.** Those windows lose their percentiles' splits and relative caps, so some bounds are wider until the sites have repeated them.
 
-**Tests.** `LegacyOpenWindowsMigrationTest.soDoesOneWhoseFilterDoes` and `aTotalThatHasBecomeTwoIsInBoth`. It has not run on a real folder of 0.1.0 with such a query.
+**Tests.** `LegacyOpenWindowsMigrationTest.aQueryWhoseFilterNowLeavesOutNullsKeepsItsTotalsAndCoverage` and `aTotalThatHasBecomeTwoIsInBoth`. It has not run on a real folder of 0.1.0 with such a query.

@@ -8,4 +8,4 @@ Area: alerts.
 
 **Fix.** The hub notes the oldest final that it has made since its start, and a rule begins there. Finals up to the newest that was copied are left out, since the other hub has judged them.
 
-**Test.** `AlertingTest.alsoIfItMadeThoseFinalsBeforeItsRulesHadTheirFirstTurn`. The stall itself was not reproduced.
+**Test.** `AlertingTest.aHubPagesForFinalsThatItMadeBeforeItsRulesHadTheirFirstTurn`. The stall itself was not reproduced.

@@ -14,7 +14,7 @@ An independent review proposed a fix for each known issue that said "no fix is k
 
 **Cost.** With two sites, a hub that lacks both the other hub and one site makes no final, even of a query that leaves that site out.
 
-**Test.** `HubRemovalTest.alsoIfThatSiteIsOneOfTwo`, which was expected to fail.
+**Test.** `HubRemovalTest.finalsAreTheSameIfAHiddenSiteOfTwoIsWrittenOff`, which was expected to fail.
 `SnapshotOrPowerCutTest` had one hub make a final with one of two sites. Both sites now run until the snapshots are put back, and its assertions are as they were.
 
 ## Not built

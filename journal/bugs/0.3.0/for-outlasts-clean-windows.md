@@ -8,4 +8,4 @@ Area: alerts.
 
 **Fix.** [The wait is a run of windows](../../decisions/alert-runs.md), by their latest answers. A clean window ends all that came up to it, whatever follows. Without `for`, the next window's row raises the alert anew in the same step, so its page does not flap.
 
-**Tests.** `RuleStateTest.aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait` and `norDoesItKeepAPageFromEnding`.
+**Tests.** `RuleStateTest.aRowThatIsTrueOnlyAsEachWindowBeginsNeverOutlastsTheWait` and `aRowThatIsTrueOnlyAsEachWindowBeginsDoesNotKeepAPageFromEnding`.

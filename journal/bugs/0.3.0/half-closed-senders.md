@@ -21,5 +21,5 @@ have seen the status. Any other reply that fails half way now counts as answered
 
 **Cost.** Jetty writes a reply's head in one piece, so this one reply is written past it, and closes the connection.
 
-**Tests.** `SiteApiTest.alsoIfItReadsNothingButTheStatus`, and the case `1.0` of
+**Tests.** `SiteApiTest.anEqualBodyIsANewBatchAfterASenderHasReadNothingButItsStatus`, and the case `1.0` of
 `aBodyWithoutANameIsARetryIfItsSenderGaveUpWaitingAndANewBatchIfItGotA200`.

@@ -14,4 +14,4 @@ Area: clients and tests.
 
 **Cost.** Such finals wait the whole `producer_wait`, and have `silent_producers` even if they are right. A batch in such a backlog takes one more request.
 
-**Tests.** `PartitionFeedTest.norDoesItInABacklogThatIsNearlyOverdue`, which was expected to fail before. Two tests there expected the guess on the batch itself. They now expect it on the second lease, and no time on the batch.
+**Tests.** `PartitionFeedTest.aServerWhoseClockIsAheadDoesNotMoveTheLeaseInABacklogThatIsNearlyOverdue`, which was expected to fail before. Two tests there expected the guess on the batch itself. They now expect it on the second lease, and no time on the batch.

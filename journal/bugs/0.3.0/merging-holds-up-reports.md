@@ -24,7 +24,7 @@ Once a window's seal has been reported, the cube's threads do that.
 **Cost.** While a window has deferred groups, its caps are sums over their increments, and it reports no relative caps and no `rollups`. So the hub holds its answers longer, for up to 13.5 s.
 A group that passes a low threshold only through many small parts is listed once those are merged. Windows of under 8 MB never defer. One that is 64 increments behind keeps only caps.
 
-**Tests.** `SlowRoundTest`, and `WithheldTotalsTest.alsoIfTheTimeToMergeThemRunsOutAtAnyMoment`. Work takes no time in the simulator, so we ran 270 seeds on a build in which the time
+**Tests.** `SlowRoundTest`, and `WithheldTotalsTest.groupsComeOutWholeThoughTheTimeToMergeThemRunsOutAtAnyMoment`. Work takes no time in the simulator, so we ran 270 seeds on a build in which the time
 ran out at random, for windows of any size. No promise broke. With the gathering taken out of that build, 3 of 20 seeds had false bounds. [The runs on real processes](../../runs/time-limit-runs.md).
 
 ## A sealed window's top-up after a late round

@@ -14,4 +14,4 @@ Area: clients and tests.
 
 **Cost.** A listing by a language's collation is refused.
 
-**Tests.** `queries.sql`, `AgainstDuckDbTest.theOrderOfASubqueryHoldsInTheQueryAroundIt` and `itAlsoHoldsInAUnionAllAndUnderDistinctOn`.
+**Tests.** `queries.sql`, `AgainstDuckDbTest.theOrderOfASubqueryHoldsInTheQueryAroundIt` and `theOrderOfASubqueryHoldsInAUnionAllAndUnderDistinctOn`.

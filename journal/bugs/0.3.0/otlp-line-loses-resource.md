@@ -10,4 +10,4 @@ Area: clients and tests.
 
 **Test.** `LineSyntaxTest.aLineThatOtlpCarriesTakesTheColumnsThatItLacksFromItsResource`.
 
-A second independent test found that the fix missed lines with nginx's `\xHH`. Those are read too now, also behind a prefix: `LineSyntaxTest.soDoesOneWithAPrefixAndTheEscapesOfNginx`.
+A second independent test found that the fix missed lines with nginx's `\xHH`. Those are read too now, also behind a prefix: `LineSyntaxTest.aLineWithAPrefixAndTheEscapesOfNginxTakesColumnsFromItsResource`.

@@ -12,4 +12,4 @@ Area: SQL.
 
 **Cost.** An upload is parsed twice. A lookup of one column can no longer hold a null, which `""` used to be.
 
-**Test.** `LookupTableTest.soIsOneWhoseEmptyFieldsAreQuoted`.
+**Test.** `LookupTableTest.aRowWhoseEmptyFieldsAreQuotedIsSkipped`.

@@ -9,4 +9,4 @@ A hub's file gains a former region, and an `until` that `apply site` has put in 
 The obvious mend counts a value as an edit only if the fleet lacks it. But an old copy with a new `until` gives the second hub of a rolling restart just the same view, since the first has applied that `until`.
 It would then undo the change of region. So the refusal stays. `apply site` compares with the fleet, and goes back at once.
 
-**Test.** `TopologyFileEditsTest.norDoesItAtTheSecondHubThatRestartsWithThatFileAlthoughTheRetirementHoldsByThen`.
+**Test.** `TopologyFileEditsTest.anOlderFileWhoseRetirementHoldsAlreadyUndoesNoChangeOfRegionAtTheSecondHub`.

@@ -28,7 +28,7 @@ So it now passes over what was accepted in such a ballot. A first try did so for
 ## A new site was left out
 
 An independent test of this fix cut off an added site just before its `since`, and retired it. It confirmed 720 records, and the finals counted 430. Only voters were asked to accept first, and a new site votes only once it is in service
-and heard. Now every site is asked, and only voters count towards the quorum. A site that was added and never started must therefore be written off. Test: `SiteStandingTest.soIsANewSiteThatIsNoVoterYet`.
+and heard. Now every site is asked, and only voters count towards the quorum. A site that was added and never started must therefore be written off. Test: `SiteStandingTest.aNewSiteThatIsNoVoterYetIsRetiredOnlyWhileItIsInReach`.
 
 The same test moved the `since` of a site that ran without ever having had a link: 450 confirmed, 100 counted. That is a [known issue](../../../docs/known-issues.md), since the hubs cannot tell such a site from one that is not yet built.
 
@@ -58,8 +58,8 @@ Only then is anybody asked to accept. The vote is plain Paxos again, and the lis
 
 **Cost.** A checkpoint has the noted times once format 9 is confirmed. Before that, a restart keeps only those of the last fence and the last acceptance.
 
-**Tests.** `SiteStandingTest.norIfTheOtherHubHasToEndThatVote` was expected to fail. It now kills the hub after the first request that shows the version, since that is no longer an `Accept`.
-`FleetStandingCheckTest.itDoesSoThroughARestartAlthoughItHasAcceptedAnotherVersionSince` has the second hole.
+**Tests.** `SiteStandingTest.aCutOffSiteIsNotRetiredIfTheOtherHubHasToEndTheVote` was expected to fail. It now kills the hub after the first request that shows the version, since that is no longer an `Accept`.
+`FleetStandingCheckTest.aRetiringSitePutsOffLaterRecordsThroughARestartAlthoughItHasAcceptedAnotherVersionSince` has the second hole.
 
 ## A lead of the same test
 

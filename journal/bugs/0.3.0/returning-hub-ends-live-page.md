@@ -10,4 +10,4 @@ Area: alerts.
 
 **Cost.** In that last case the end comes up to one `for` later.
 
-**Test.** `AlertOutboxTest.norDoesAHubThatComesBackAndHasYetToWaitForTheSuccessor`.
+**Test.** `AlertOutboxTest.aReturningHubThatHasYetToWaitForARulesSuccessorDoesNotEndItsPage`.

@@ -14,4 +14,4 @@ also began only when a follower stopped serving, which one with a full disk does
 
 **Cost.** After two failures, finals run 22 s behind for 7 s longer.
 
-**Test.** `SealPolicyTest.soMayOneThatTheSiteRefusesForAMomentBeforeItMeetsANodeThatIsLongAway`.
+**Test.** `SealPolicyTest.aProducerThatIsRefusedForAMomentMayThenSpendTenSecondsOnANodeThatIsLongAway`.

@@ -30,5 +30,5 @@ There is one new message, and new fields in the votes and in the log, all from f
 
 **Runs.** With three sites as real processes, ace37b75 booked the 50 records behind the final, and this build rejected them. After a plain reboot with only west, it took them, as late ones, at the first request.
 
-**Tests.** `CopiedSiteTest.norASnapshot`, which was expected to fail, the three after it, and `VoterStateTest.aWitnessThatKnowsOfAStartRecordsNoMoreOfAHistoryWithoutIt`.
+**Tests.** `CopiedSiteTest.aHubThatWasAwayWhileTheLostHistoryWasWrittenCannotPassASnapshotAlone`, which was expected to fail, the three after it, and `VoterStateTest.aWitnessThatKnowsOfAStartRecordsNoMoreOfAHistoryWithoutIt`.
 `aMovedSiteThatIsCutOffTakesNewRecordsAtOnceAndOldOnesOnceBothHubsHaveCheckedIt` now also cuts off a witness, since it is about the wait.

@@ -13,7 +13,7 @@ On a cluster, `count(nullif(x::UTINYINT, 0))` then had no site at all, each with
 
 **Test.** `StatementGateTest.tryCatchesTheFailureOfAnExpressionThatItHoldsTwice`.
 
-An independent test then found the same with `x::INT IN (…)` and five or more values. The optimizer `in_clause` makes a join of that list, outside the `try`, so it is off too (`soItDoesBeforeALongList`).
+An independent test then found the same with `x::INT IN (…)` and five or more values. The optimizer `in_clause` makes a join of that list, outside the `try`, so it is off too (`tryCatchesTheFailureOfARepeatedExpressionBeforeALongList`).
 A row is now compared with each value of a list in turn: on crowded cores, 1,000 texts took 2.2 s for a million rows.
 
 The other spellings gave the true sum or were refused, and none of DuckDB's own macros holds a `try`.

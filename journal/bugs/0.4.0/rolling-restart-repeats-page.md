@@ -22,4 +22,4 @@ A hub neither pages for such a window from its own absence, nor takes it back wh
 
 **What remains.** A hub that stops between its page and its next report has that page repeated. While a site is missing, a window counts only if its answer is exact. For one that is not, the earlier guess of 10 s still decides.
 
-**Tests.** `UnjudgedFinalsTest.norIfTheSecondHubStopsWithinSeconds` and `aQuickRollingRestartRepeatsNoPageWhileASiteStaysAway`, three cases in `AlertingTest`, and one in `PeerHubTest` for the format.
+**Tests.** `UnjudgedFinalsTest.aRollingRestartRepeatsNoPageThoughTheSecondHubStopsWithinSeconds` and `aQuickRollingRestartRepeatsNoPageWhileASiteStaysAway`, three cases in `AlertingTest`, and one in `PeerHubTest` for the format.

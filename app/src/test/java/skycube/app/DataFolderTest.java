@@ -34,7 +34,7 @@ class DataFolderTest {
     }
 
     @Test
-    void itIsClosedToOtherUsersOnceItIsKnownToBeTheOwners() throws IOException {
+    void aFolderIsClosedToOtherUsersOnceItIsKnownToBeTheOwners() throws IOException {
         var wide = PosixFilePermissions.fromString("rwxr-xr-x");
         DataFolder.lock(folder, "hub east").close();
         Files.setPosixFilePermissions(folder, wide);

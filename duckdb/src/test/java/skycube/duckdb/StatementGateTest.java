@@ -111,7 +111,7 @@ class StatementGateTest {
     }
 
     @Test
-    void soItDoesBeforeALongList() throws Exception {
+    void tryCatchesTheFailureOfARepeatedExpressionBeforeALongList() throws Exception {
         try (var session = open()) {
             assertThat(
                             session.query(

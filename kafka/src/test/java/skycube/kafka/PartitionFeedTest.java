@@ -120,7 +120,7 @@ class PartitionFeedTest {
     }
 
     @Test
-    void norDoesItInABacklogThatIsNearlyOverdue() throws InterruptedException {
+    void aServerWhoseClockIsAheadDoesNotMoveTheLeaseInABacklogThatIsNearlyOverdue() throws InterruptedException {
         long nowMillis = System.currentTimeMillis();
         long oldestUnreadMillis = nowMillis - 12 * 60_000;
         PartitionFeed feed = resumed(Progress.at(0, "fra"));

@@ -131,7 +131,7 @@ class AgainstDuckDbTest {
                 "SELECT DISTINCT ON (domain LIKE '%%com') domain FROM %s"
             })
     @Slow
-    void itAlsoHoldsInAUnionAllAndUnderDistinctOn(String around) throws Exception {
+    void theOrderOfASubqueryHoldsInAUnionAllAndUnderDistinctOn(String around) throws Exception {
         String sql =
                 around.formatted("(SELECT domain, count(*) AS n FROM requests GROUP BY 1 ORDER BY n DESC, 1 LIMIT 9)");
         new Oracle(300, 1).check(sql, sql);

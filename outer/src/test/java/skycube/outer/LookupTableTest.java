@@ -59,7 +59,7 @@ class LookupTableTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"k,n\n\"\",\"\"\na,\n", "k,n\r\na,\r\n\"\",", "k\na\n\"\"\n"})
-    void soIsOneWhoseEmptyFieldsAreQuoted(String csv) {
+    void aRowWhoseEmptyFieldsAreQuotedIsSkipped(String csv) {
         LookupTable table = tableOf(csv);
 
         assertThat(rowsOf(table)).singleElement().extracting(List::getFirst).isEqualTo("a");

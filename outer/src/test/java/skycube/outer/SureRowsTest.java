@@ -178,7 +178,7 @@ class SureRowsTest {
     @Test
     @KnownBug(value = "bounds are not carried through a correlated subquery", failsWith = "not to be empty")
     @Slow
-    void soIsOneThatACorrelatedSubqueryTests() throws Exception {
+    void aRowThatACorrelatedSubqueryTestsIsSure() throws Exception {
         aRowThatPassesByFarIsSureAndKeepsItsLowerBound("""
                 WITH g AS (SELECT domain, count(*) AS n FROM requests GROUP BY 1)
                 FROM g a WHERE EXISTS (FROM g b WHERE b.domain = a.domain AND b.n > %d)""");

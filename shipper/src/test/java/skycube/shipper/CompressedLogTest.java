@@ -57,7 +57,7 @@ class CompressedLogTest extends ShippingFixture {
     }
 
     @Test
-    void soAreThoseOfALongGzipLogThatIsOneUnfinishedMember() throws Exception {
+    void newLinesOfALongGzipLogThatIsOneUnfinishedMemberAreRead() throws Exception {
         try (var server = new GZIPOutputStream(Files.newOutputStream(log), true)) {
             flushInto(server, Compression.GZIP.stepBytes() * 5 / 4);
             ship();

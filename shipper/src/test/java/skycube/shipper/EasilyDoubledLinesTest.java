@@ -39,7 +39,7 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     }
 
     @Test
-    void soIsWhatItPicksFromACompressedFile() throws Exception {
+    void whatGrepPicksFromACompressedFileIsRefused() throws Exception {
         serve(log, 0, 60);
         ship();
         grep("37\"}");

@@ -63,7 +63,8 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         "access.2.log, 20",
         "access-20270106.log, 0"
     })
-    void soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(String copy, int laterLines) throws Exception {
+    void theOperatorDecidesIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(String copy, int laterLines)
+            throws Exception {
         Files.setLastModifiedTime(Files.createFile(log), FileTime.fromMillis(0));
         try (Shipper shipper = start()) {
             shipper.run(true);

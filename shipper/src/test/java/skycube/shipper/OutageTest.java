@@ -58,7 +58,7 @@ class OutageTest extends ShippingFixture {
     }
 
     @Test
-    void soAreTheyIfTheSiteIsAwayAtTheVeryFirstStart() throws Exception {
+    void filesThatComeAndGoAreSavedOnceThoughTheSiteIsAwayAtTheVeryFirstStart() throws Exception {
         write(log, 100);
         killAfter(() -> turnThreeTimes(Rotation.KEEP_ONE));
 

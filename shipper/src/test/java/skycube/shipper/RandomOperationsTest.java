@@ -93,7 +93,7 @@ class RandomOperationsTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     @Slow
-    void soIsEachThoughSomeStartsHaveAWrongFormat(long seed) throws IOException {
+    void everyLineIsSavedOnceThoughSomeStartsHaveAWrongFormat(long seed) throws IOException {
         mayHaveWrongFormat = true;
         everyLineThatCanStillBeReadIsSavedOnce(seed);
     }

@@ -90,7 +90,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
                 "1 2 2 2 3 2",
                 "blue green blue blue red"
             })
-    void norIsOneWhoseNameTellsNoOrder(String names) throws Exception {
+    void aMissedTargetWhoseNameTellsNoOrderIsNotPassedOverInSilence(String names) throws Exception {
         turnLinkThrough(names);
 
         assertThatThrownBy(this::ship).hasMessageContaining("may have been a link to");
@@ -102,7 +102,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norIfTheLastTargetThatWasSeenIsCompressedOrGone(boolean isGone) throws Exception {
+    void aMissedTargetIsNoticedThoughTheLastOneSeenIsCompressedOrGone(boolean isGone) throws Exception {
         turnLinkThrough("23 00 01");
         Path seen = log.resolveSibling("access-23.log");
         FileTime modified = Files.getLastModifiedTime(seen);
@@ -116,7 +116,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
     }
 
     @Test
-    void norIfItIsGoneAndHadAnotherWordInItsName() throws Exception {
+    void aMissedTargetIsNoticedThoughTheLastOneSeenIsGoneAndHadAnotherWordInItsName() throws Exception {
         turnLinkThrough("30-Dez 31-Dez 01-Jan");
         Files.delete(log.resolveSibling("access-30-Dez.log"));
 
@@ -189,7 +189,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
     }
 
     @Test
-    void norIsTheArchiveOfAnIdleDay() throws Exception {
+    void anotherLogsArchiveOfAnIdleDayIsNeitherSentNorAskedAbout() throws Exception {
         turnLinkThrough("6 8");
         FileTools.compress(Files.createFile(fileOf("7")), Compression.GZIP);
 
@@ -242,7 +242,7 @@ class SymlinkTargetsTest extends TimedLogFixture {
     @KnownBug(
             value = "a neighbour that was busy only while the log was idle stops the shipper",
             failsWith = "may have been a link")
-    void norIsOneThatWasBusyOnlyWhileTheLogWasIdle() throws Exception {
+    void aLogThatWasBusyOnlyWhileThisOneWasIdleIsNotAskedAbout() throws Exception {
         serveOtherLog(log.resolveSibling("quiet-6.log"), 10, 4);
         turnLinkThrough("6 7");
 

@@ -183,7 +183,7 @@ public interface SiteLog extends CatalogAndVoteLog, AutoCloseable {
     }
 
     /**
-     * The batch is not saved, since it may repeat one of those attempts, whose equal bodies are.
+     * The batch is not saved, since it may be a retry of one of those attempts, each of which saved an identical body.
      *
      * @param newestPosition of those bodies
      */

@@ -22,7 +22,7 @@ class ConditionBudgetTest {
     }
 
     @Test
-    void soAreTheTestsOfQueriesWithMany() {
+    void theTestsOfAllQueriesWithManyAreBounded() {
         IntFunction<String> costly = n -> IntStream.range(0, 100)
                 .mapToObj(test -> "path LIKE '/" + n + "/" + test + "%'")
                 .collect(Collectors.joining(" OR "));

@@ -30,7 +30,7 @@ class FormatVersionsTest {
     }
 
     @Test
-    void soIsOneThatNamesOnlyOneVersion() {
+    void aReleaseThatNamesOnlyOneOtherVersionIsRefused() {
         byte[] hello = new ByteWriter().oneByte(0).varint(18).text("fra").toArray();
 
         assertThatThrownBy(() -> MessageCodec.decode(hello)).hasMessageEndingWith("found 18");

@@ -26,7 +26,7 @@ final class PeerClockTranslatorTest {
     }
 
     @Test
-    void itIsNeverLateThoughThePeersClockRunsSlow() {
+    void aTranslatedTimeIsNeverLateThoughThePeersClockRunsSlow() {
         long day = 86_400_000;
         for (long own = 0; own <= day; own += PeerClockTranslator.READING_GAP_MILLIS) {
             peer.onReading(own - own / 2_000, own + 50);

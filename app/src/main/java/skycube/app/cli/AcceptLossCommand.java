@@ -24,7 +24,7 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
     private String site = "";
 
     // Lets a site go on without the disks that it waits for. It is off because records with receipts may be lost for
-    // good. Give it only when those disks cannot come back. Nothing was measured. See journal/decisions/data-loss.md.
+    // good. Give it only when those disks cannot come back. See journal/decisions/data-loss.md.
     @Option(names = "--yes", description = "Confirm it.")
     private boolean confirmed;
 

@@ -39,7 +39,7 @@ class QueryWatchTest {
     }
 
     @Test
-    void itDoesNotGoOnWithAnotherQueryThatHasTakenTheName() {
+    void aWatchDoesNotGoOnWithAnotherQueryThatHasTakenTheName() {
         isReplacedAfterFirstStream = true;
 
         assertThatThrownBy(() -> finalsShownAfter(0)).hasMessageContaining("another query");

@@ -158,7 +158,7 @@ class EventStreamTest {
     }
 
     @Test
-    void andItKeepsItsPlaceBeforeLaterWindows() {
+    void aRevisionThatComesWhileAnotherIsTakenKeepsItsPlaceBeforeLaterWindows() {
         var idle = new UnsentRevisions(elapsed::get, () -> {});
         Answer first = Answers.of(0, "last", true, new Answers.Counting(1));
         Answer second = Answers.of(5_000, "last", true, new Answers.Counting(1));
@@ -189,7 +189,7 @@ class EventStreamTest {
     }
 
     @Test
-    void norDoesItPassTheFinalsThatAClosedStreamDrops() {
+    void anEventsIdDoesNotPassTheFinalsThatAClosedStreamDrops() {
         var idle = new UnsentRevisions(elapsed::get, () -> {});
         idle.onSettled(5_000);
 

@@ -19,14 +19,14 @@ class FleetNodesSnapshotTest {
     }
 
     @Test
-    void aNodeOfTheOlderReleasePreventsThatAlsoAtASiteThatHasNotBegun() {
+    void aNodeOfTheOlderReleasePreventsConfirmingEvenAtASiteThatHasNotBegun() {
         FleetNodesSnapshot snapshot = census(new Nodes(List.of(node("fra-1", 9), node("fra-2", 8)), List.of()));
 
         assertThat(snapshot.objectionToConfirming().orElseThrow()).startsWith("fra-2 cannot read format 9");
     }
 
     @Test
-    void soDoesASilentNodeSiteOrHub() {
+    void aSilentNodeSiteOrHubPreventsConfirming() {
         FleetNodesSnapshot snapshot =
                 census(new Nodes(List.of(node("fra-1", 9)), List.of("fra-3")), "fra", "gru", "west");
 

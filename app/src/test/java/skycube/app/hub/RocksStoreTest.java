@@ -180,14 +180,14 @@ class RocksStoreTest {
     }
 
     @Test
-    void soIsAMissingTable() throws IOException {
+    void aMissingTableIsFoundAtTheStart() throws IOException {
         Files.delete(fillAndFind(".sst"));
 
         assertBeginsAgain();
     }
 
     @Test
-    void soIsAMissingManifest() throws IOException {
+    void aMissingManifestIsFoundAtTheStart() throws IOException {
         Files.delete(fillAndFind("CURRENT"));
 
         assertBeginsAgain();

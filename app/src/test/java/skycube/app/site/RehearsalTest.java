@@ -104,7 +104,7 @@ class RehearsalTest {
     }
 
     @Test
-    void itDoesNotRunOnceRecordsHaveCome() {
+    void noRehearsalRunsOnceRecordsHaveCome() {
         isIdle = false;
 
         pollWith(3, 3, 3);

@@ -135,7 +135,7 @@ class AbsentSitesTest {
     }
 
     @Test
-    void soDoesOneWhoseLastRecordsComeOnlyAfterAnOutage() {
+    void aSilentProducerWhoseLastRecordsComeOnlyAfterAnOutageHoldsTheAlert() {
         overdue = new OverdueProducers(1, 15_000, 100_000);
         judge(90, window(2).complete("a").silentProducerAt("b").with("x"));
         judge(90, window(1).complete("a").silentProducerAt("b").with("x"));

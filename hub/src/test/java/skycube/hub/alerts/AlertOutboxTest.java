@@ -164,7 +164,7 @@ class AlertOutboxTest {
     }
 
     @Test
-    void norDoesAHubThatComesBackAndHasYetToWaitForTheSuccessor() {
+    void aReturningHubThatHasYetToWaitForARulesSuccessorDoesNotEndItsPage() {
         fire("lasting", "brief");
         run(20);
         restart();

@@ -53,7 +53,7 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
-    void norIfTheOtherHasRestartedSinceItResolvedTheAlert() {
+    void anEmptiedHubRevivesNoAlertThatTheOtherResolvedBeforeItsRestart() {
         twinPresentSince = 70_000;
         Alerting alerting = startAt(100);
 
@@ -64,14 +64,14 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
-    void norIfBothWereDownAndTheOtherCameBackWellBeforeIt() {
+    void anEmptiedHubRevivesNothingIfBothWereDownAndTheOtherCameBackWellBeforeIt() {
         twinPresentSince = 70_000;
 
         assertThat(alertsAfterOldFinals(startAt(100))).isEmpty();
     }
 
     @Test
-    void norDoesAHubThatWasPausedWhileAnAlertWasPending() {
+    void aHubThatWasPausedWhileAnAlertWasPendingRevivesNothing() {
         queries.put("errors", ruleThatWaits(5_000));
         Alerting alerting = startAt(1);
         offer(followers.getFirst(), window(0).with("x"));
@@ -104,12 +104,12 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Test
-    void butItPagesForWhatNoHubIsKnownToHaveSeen() {
+    void aHubPagesForOldFinalsThatNoHubIsKnownToHaveSeen() {
         assertThat(alertsAfterOldFinals(startAt(100))).extracting(Alert::state).containsExactly(Alert.State.FIRING);
     }
 
     @Test
-    void alsoIfItMadeThoseFinalsBeforeItsRulesHadTheirFirstTurn() {
+    void aHubPagesForFinalsThatItMadeBeforeItsRulesHadTheirFirstTurn() {
         ownFinalsFrom = OptionalLong.of(30_000);
 
         Alerting alerting = startAt(100);

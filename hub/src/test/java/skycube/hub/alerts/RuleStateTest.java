@@ -88,7 +88,7 @@ class RuleStateTest {
     }
 
     @Test
-    void norDoesItReviveAnAlertThatANewWindowHasMadeUndecided() {
+    void anOlderWindowDoesNotReviveAnAlertThatANewWindowHasMadeUndecided() {
         judge(1, window(0).with("x"));
         judge(23, window(1).asFinal());
         judge(24, window(2).maybe("x"));
@@ -153,7 +153,7 @@ class RuleStateTest {
     }
 
     @Test
-    void norDoesItKeepAPageFromEnding() {
+    void aRowThatIsTrueOnlyAsEachWindowBeginsDoesNotKeepAPageFromEnding() {
         use(rule(15, false));
         judge(1, window(0).with("x"));
         judge(17, window(1).with("x"));

@@ -48,7 +48,7 @@ class TwoOutboxesTest {
     }
 
     @Test
-    void norDoesOneThatCouldNotReachTheAlertmanagerEither() {
+    void aHubThatIsCutOffFromTheAlertmanagerTooRevivesNoPage() {
         takesWest = false;
         resolve(east);
         run(20);
@@ -65,7 +65,7 @@ class TwoOutboxesTest {
     }
 
     @Test
-    void norDoesOneThatRestartsWhileItIsCutOff() {
+    void aHubThatRestartsWhileItIsCutOffRevivesNoPage() {
         resolve(east);
         run(5);
 
@@ -146,7 +146,7 @@ class TwoOutboxesTest {
     }
 
     @Test
-    void butOneThatHearsAllAndStillHoldsTheAlertHasTheLastWord() {
+    void aHubThatHearsAllAndStillHoldsTheAlertHasTheLastWord() {
         resolve(east);
 
         assertThat(run(100)).containsExactly("22 ends", "61 fires");

@@ -116,7 +116,7 @@ class TopologyFileEditsTest {
     }
 
     @Test
-    void norDoesItAtTheSecondHubThatRestartsWithThatFileAlthoughTheRetirementHoldsByThen() {
+    void anOlderFileWhoseRetirementHoldsAlreadyUndoesNoChangeOfRegionAtTheSecondHub() {
         Fleet first = fileIn("europe").founded(0);
         Fleet moved = new TopologyFileEdits(first, fileIn("america"))
                 .applyTo(first, 0)

@@ -25,7 +25,7 @@ final class BacklogPaceTest {
     }
 
     @Test
-    void soItDoesOnceItsDiskFills() {
+    void aHubGrantsLessOnceItsDiskFills() {
         paceAfterSecondsOfFramesThatWait(10, 200);
         freeDiskBytes.set(10_000_000_000L);
 

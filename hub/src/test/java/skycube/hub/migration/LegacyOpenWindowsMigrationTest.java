@@ -66,7 +66,7 @@ final class LegacyOpenWindowsMigrationTest {
                 "bytes < 9 OR bytes >= 9",
                 "status = 1 OR (bytes >= 0 AND (status = 2 OR path = '/'))"
             })
-    void soDoesOneWhoseFilterDoes(String condition) {
+    void aQueryWhoseFilterNowLeavesOutNullsKeepsItsTotalsAndCoverage(String condition) {
         assertKeepsOpenWindow("""
                 SELECT domain, count(*) FILTER (WHERE %1$s), count(*) FILTER (WHERE status = 200), max(bytes) FILTER (WHERE %1$s),
                   sum(bytes), sum(bytes) FILTER (WHERE %1$s), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE %1$s)

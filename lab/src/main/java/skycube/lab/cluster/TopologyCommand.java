@@ -30,7 +30,7 @@ public final class TopologyCommand implements Subcommand, Callable<Integer> {
     private int firstPort = 7_000;
 
     // Takes the lab's proxies out of the way. It is off because links are then neither shaped nor cut by the lab. Turn
-    // it on where the network is shaped already. The gain was not measured. It has no journal entry.
+    // it on where the network is shaped already.
     @Option(names = "--unshaped", description = "Leave out the `via` addresses, where the network itself is shaped.")
     private boolean isUnshaped;
 

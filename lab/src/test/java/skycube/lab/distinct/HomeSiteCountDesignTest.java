@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Playing a minute checks each bound, and the final count. */
 class HomeSiteCountDesignTest {
     @Test
-    void itIsRightWhereverClientsGoAndSavesMostBytesIfTheyKeepToOneSite() {
+    void theCountIsRightWhereverClientsGoAndSavesMostBytesIfTheyKeepToOneSite() {
         assertThat(secondMinute(new HomeSiteCountDesign(3), 0.03))
                 .isLessThan(secondMinute(new SendAllAddressesDesign(3, true), 0.03) / 3);
         assertThat(secondMinute(new HomeSiteCountDesign(3), 1))

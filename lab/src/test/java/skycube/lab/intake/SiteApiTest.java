@@ -128,7 +128,7 @@ class SiteApiTest {
     }
 
     @Test
-    void alsoIfItReadsNothingButTheStatus() throws Exception {
+    void anEqualBodyIsANewBatchAfterASenderHasReadNothingButItsStatus() throws Exception {
         String body = line(now(), "/status-only");
         try (Socket socket = connect(0)) {
             socket.getOutputStream().write(rawPost("1.1", body));

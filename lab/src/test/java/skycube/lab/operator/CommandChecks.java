@@ -343,7 +343,7 @@ abstract class CommandChecks {
     }
 
     @Test
-    void norDoesOneThatWouldReplaceAnotherOperatorsQuery(@TempDir Path folder) throws Exception {
+    void aFolderThatWouldReplaceAnotherOperatorsQueryChangesNothing(@TempDir Path folder) throws Exception {
         String[] apply = {"query", "apply", folder.toString(), "--replace", newToken("cy")};
         run("query", "add", "theirs", COUNT);
         Files.writeString(folder.resolve("mine.yaml"), "sql: " + COUNT);

@@ -37,7 +37,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfTheDiskIsLostJustAfterTheWriteOff() {
+    void theFinalIsNotMadeAgainIfTheDiskIsLostJustAfterTheWriteOff() {
         hubs.machine(WEST).kill();
         hubs.runUntil(200);
         hubs.stopSite(1);
@@ -56,7 +56,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfTheSiteCameAndWentMeanwhile() {
+    void theFinalIsNotMadeAgainIfTheSiteCameAndWentMeanwhile() {
         hubs.separate("s1", "east", "west");
         hubs.runUntil(40);
         hubs.machine(WEST).kill();
@@ -68,7 +68,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfWestWasOnlyRestarted() {
+    void theFinalIsNotMadeAgainIfWestWasOnlyRestarted() {
         hubs.runUntil(34);
         hubs.machine(WEST).disk().sync();
         hubs.machine(WEST).kill();
@@ -79,7 +79,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfTheSitesLinkWasStarvedAndEastWasDownWhenWestLeft() {
+    void theFinalIsNotMadeAgainIfTheSitesLinkWasStarvedAndEastWasDownWhenWestLeft() {
         hubs.machine(EAST).kill();
         hubs.separate("s1", "west");
         hubs.runUntil(60);
@@ -96,7 +96,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfBothTheSiteAndEastCameAndWent() {
+    void theFinalIsNotMadeAgainIfBothTheSiteAndEastCameAndWent() {
         hubs.machine(EAST).kill();
         hubs.separate("s1", "east", "west");
         hubs.runUntil(40);
@@ -110,7 +110,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfBothCameAndWentWithinAMinute() {
+    void theFinalIsNotMadeAgainIfTheSiteAndEastCameAndWentWithinAMinute() {
         hubs.machine(EAST).kill();
         hubs.separate("s1", "east", "west");
         hubs.runUntil(40);
@@ -124,7 +124,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfAPartitionHidEastAndAllSitesOfTheQuery() {
+    void theFinalIsNotMadeAgainIfAPartitionHidEastAndAllSitesOfTheQuery() {
         hideEastWithS1();
         hubs.runUntil(90);
         loseBothBehindThePartition();
@@ -134,7 +134,7 @@ class AbsentHubTest {
 
     @ParameterizedTest(name = "{0} s after the partition began")
     @ValueSource(ints = {2, 30})
-    void norIfWestRestartedDuringThatPartition(int seconds) {
+    void theFinalIsNotMadeAgainIfWestRestartedDuringAPartition(int seconds) {
         hideEastWithS1();
         hubs.run(seconds);
         hubs.machine(WEST).kill();
@@ -146,7 +146,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfWestMovedToAnEmptyFolderAfterThatPartition() {
+    void theFinalIsNotMadeAgainIfWestMovedToAnEmptyFolderAfterAPartition() {
         hideEastWithS1();
         hubs.runUntil(90);
         loseBothBehindThePartition();
@@ -157,7 +157,7 @@ class AbsentHubTest {
     }
 
     @Test
-    void norIfTheQuerysOtherSiteHadBeenWrittenOffEarlier() {
+    void theFinalIsNotMadeAgainIfTheQuerysOtherSiteHadBeenWrittenOffEarlier() {
         hubs.put(EAST, "s1", COUNT + " WHERE site <> 's0'");
         hubs.stopSite(2);
         hubs.call(WEST, (hub, now) -> hub.writeOff("s2", at(15), now));
@@ -253,7 +253,7 @@ class AbsentHubTest {
 
     @Test
     void aOneTimeQuestionStillGetsThatWindow() {
-        norIfWestWasOnlyRestarted();
+        theFinalIsNotMadeAgainIfWestWasOnlyRestarted();
 
         AnswerReply found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
 

@@ -25,14 +25,14 @@ class AfterALargeWindowTest {
 
     @Test
     @Slow
-    void itIsAnsweredWithinFifteenSecondsFromTheOtherHubsCopy() {
+    void afterIsAnsweredWithinFifteenSecondsFromTheOtherHubsCopy() {
         assertWestAnswersInTimeAfter(largeRevisionAtEast());
     }
 
     @Test
     @KnownBug(value = "the site must send the whole window again", failsWith = "seconds of 503")
     @Slow
-    void alsoWhileTheHubsAreApart() {
+    void afterIsAnsweredWithinFifteenSecondsWhileTheHubsAreApart() {
         String revision = largeRevisionAtEast();
 
         hubs.separate("east", "west");

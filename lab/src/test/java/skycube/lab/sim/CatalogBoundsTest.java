@@ -54,7 +54,7 @@ class CatalogBoundsTest {
     }
 
     @Test
-    void soDoesOneWhoseQuestionsHaveAllThePatternsThatTheyMay() {
+    void aTokenWhoseQuestionsHaveAllThePatternsThatTheyMayLeavesRoomForAnother() {
         IntFunction<String> question = number -> IntStream.range(0, 128)
                 .mapToObj(pattern -> "path LIKE '%" + number + "-" + pattern + "%'")
                 .collect(Collectors.joining(" OR ", COUNT + " WHERE ", ""));

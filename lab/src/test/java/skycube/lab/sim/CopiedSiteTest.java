@@ -110,7 +110,7 @@ class CopiedSiteTest {
     }
 
     @Test
-    void norASnapshot() {
+    void aHubThatWasAwayWhileTheLostHistoryWasWrittenCannotPassASnapshotAlone() {
         startOn(backUpAndMakeAFinalThatOnlyTheAbsentHubHas().onCopiedFolders());
 
         assertNeverSaves(112);
@@ -120,7 +120,7 @@ class CopiedSiteTest {
     }
 
     @Test
-    void norDoWitnessesThatHaveGoneBackToSnapshotsToo() {
+    void witnessesThatHaveGoneBackToSnapshotsTooCannotPassACopy() {
         SimulatedLog first = hubs.world().sites().getFirst().log().copy();
         SimulatedLog last = hubs.world().sites().getLast().log().copy();
         hubs.restartOn(WEST, new SimulatedHubStore());
@@ -263,7 +263,7 @@ class CopiedSiteTest {
     }
 
     @Test
-    void norDoesAHubThatPassesOnTheOthersWord() {
+    void aHubThatPassesOnTheOthersWordMakesNoNewLossOfAnOldOne() {
         startOn(backup.onKnownCopies());
         hubs.run(8);
         acceptLoss(EAST);
@@ -365,7 +365,7 @@ class CopiedSiteTest {
     }
 
     @Test
-    void alsoIfTheSiteOnceLostData() {
+    void aSealOfThePresentHistoryIsNoSignOfALossThoughTheSiteOnceLostData() {
         startOn(backup.onKnownCopies());
         hubs.run(8);
         acceptLoss(EAST);

@@ -57,7 +57,7 @@ class DeadProducerPagesTest implements TestHooks {
     }
 
     @Test
-    void soDoesOneThatComesBackForAMomentOfTheIncident() {
+    void aProducerThatComesBackForAMomentOfTheIncidentHoldsItsPage() {
         renewAt(99, "old");
 
         requirePageUntilEndOf("old");

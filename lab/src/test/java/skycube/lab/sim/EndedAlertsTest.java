@@ -45,7 +45,7 @@ class EndedAlertsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
-    void norIfItWasBackBeforeTheOtherHub() {
+    void anEmptiedHubThatWasBackBeforeTheOtherPagesForNoEndedAlert() {
         hubs.runUntil(100);
         hubs.machine(EAST).kill();
         emptyWest();
@@ -57,7 +57,7 @@ class EndedAlertsTest implements TestHooks, AlertingHub.Witness {
 
     @Test
     @Slow
-    void norDoesAHubThatWasAwayAllAlong() {
+    void aHubThatWasAwayAllAlongPagesForNoEndedAlert() {
         hubs.machine(WEST).kill();
         restartEastAt(120);
         hubs.runUntil(160);

@@ -141,7 +141,7 @@ class FalseReportsTest {
     }
 
     @Test
-    void norDoesOneThatDoesSoBeforeTheQueryIsPut() {
+    void aSiteThatGivesWindowsAnotherShapeBeforeTheQueryIsPutDoesNotKeepTheOthersOut() {
         hubs.put(EAST, "other", QUERIES.getFirst());
         claimWithOtherShape(60);
         hubs.put(EAST, "all", COUNT);
@@ -218,7 +218,7 @@ class FalseReportsTest {
     }
 
     @Test
-    void norDoThoseOfAOneTimeQuestionThatEndsFarAhead() {
+    void totalsOfAOneTimeQuestionThatEndsFarAheadAreNotKept() {
         var span = new Span(at(0), at(100_000_000));
         assertThat(hubs.<AnswerReply>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
                 .isInstanceOf(AnswerReply.Found.class);

@@ -36,7 +36,7 @@ class HubRemovalTest {
 
     @ParameterizedTest(name = "the hubs' link is cut: {0}")
     @ValueSource(booleans = {false, true})
-    void itIsNotRemovedWhenTheSitesGreetEastFirst(boolean isCut) {
+    void aRunningHubIsNotRemovedWhenTheSitesGreetTheOtherFirst(boolean isCut) {
         if (isCut) {
             hubs.separate("east", "west");
         }
@@ -187,7 +187,7 @@ class HubRemovalTest {
     }
 
     @Test
-    void alsoIfThatSiteIsOneOfTwo() {
+    void finalsAreTheSameIfAHiddenSiteOfTwoIsWrittenOff() {
         var small = new TwoHubs(TestHooks.UNTOUCHED, 2);
         giveUpHiddenWestAndS1(small);
 

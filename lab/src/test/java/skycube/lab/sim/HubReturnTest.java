@@ -47,7 +47,7 @@ class HubReturnTest {
     @ParameterizedTest
     @EnumSource(names = {"KILL_HUB", "WIPE_HUB"})
     @Slow
-    void norIsOneOfWhichTheSiteKeepsOnlyCaps(Fault.Kind fault) {
+    void anOpenWindowOfWhichTheSiteKeepsOnlyCapsIsNotLoadedAgain(Fault.Kind fault) {
         var loads = new CountedLoads() {
             @Override
             public Uplink.Parts uplink(Uplink.Parts parts) {

@@ -45,7 +45,7 @@ class InheritedFinalsTest {
     }
 
     @Test
-    void norIfItHearsOfTheQueryFromASiteThatHasNotHeardOfTheWriteOff() {
+    void anOldDiskReplacesNoFinalThoughItHearsOfTheQueryFromASiteThatMissedTheWriteOff() {
         hubs = TwoHubs.countingAll(6);
         hubs.runUntil(50);
         SimulatedHubStore old = hubs.machine(WEST).copyOfDisk();

@@ -166,7 +166,7 @@ class LostHubDisksTest {
     }
 
     @Test
-    void norIsOneThatOnlyARemovedHubHad() {
+    void aFinalThatOnlyARemovedHubHadIsNotMadeAgain() {
         hubs.machine(WEST).kill();
         hubs.runUntil(50);
         hubs.stopSite(1);
@@ -182,7 +182,7 @@ class LostHubDisksTest {
     }
 
     @Test
-    void norIsOneThatIsInNeitherBackupOfHubsThatHaveRebooted() {
+    void aFinalThatIsInNeitherBackupOfRebootedHubsIsNotMadeAgain() {
         List<SimulatedHubStore> backups =
                 hubs.world().hubs().stream().map(SimulatedHub::copyOfDisk).toList();
         hubs.runUntil(50);
@@ -326,7 +326,7 @@ class LostHubDisksTest {
 
     @Test
     @Slow
-    void soItDoesIfAQueryBeginsBeforeTheRetention() {
+    void aRebootedHubRemovesTheOtherThoughAQueryBeginsBeforeTheRetention() {
         var since = new QueryRequest("old", COUNT, 3_600_000, 3_600_000, 5_000, false, OptionalLong.of(0), "test");
         hubs.call(EAST, (hub, now) -> hub.register(since, now));
 

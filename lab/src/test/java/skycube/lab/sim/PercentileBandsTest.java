@@ -40,7 +40,7 @@ class PercentileBandsTest {
 
     @Test
     @Slow
-    void soItDoesForTopListsThatOnlyShowTheirPercentiles() {
+    void everyPromiseHoldsForTopListsThatOnlyShowTheirPercentiles() {
         assertPromisesHold(List.of(
                 StandingQuery.of(SLOWEST, 20),
                 StandingQuery.of(FASTEST, 20),

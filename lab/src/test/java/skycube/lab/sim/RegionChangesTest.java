@@ -352,7 +352,7 @@ class RegionChangesTest {
 
     @Test
     @Slow
-    void itAlsoLapsesIfTheVotersThatHadNotAcceptedItAreGivenUp() {
+    void whatOnlyAnAbsentVoterHasAcceptedLapsesIfTheOtherVotersAreGivenUp() {
         emptyHubsOnceAcceptedBy("s0");
         hubs.separate("s0", "east", "west");
         hubs.run(30);

@@ -74,7 +74,7 @@ class RestoredHubsTest {
     }
 
     @Test
-    void norDoesTheRemovalOfAHub() {
+    void theRemovalOfAHubDoesNotBuryTheChangeThatASiteHas() {
         hubs.machine(WEST).kill();
         hubs.machine(EAST).setLostHub(Optional.of("west"));
         restartEastWith(TopologyEdits.withHubs(hubs.machine(EAST).file(), List.of("east")));

@@ -62,7 +62,7 @@ class RotatingAbsenceTest {
 
     /** {@code skycube simulate --rotation-hours 24} is the same with 100 sites and rounds of an hour. */
     @Test
-    void alsoWithARuleASlidingQueryAndRecordsThatExpire() {
+    void workAndHeapStayLevelWithARuleASlidingQueryAndRecordsThatExpire() {
         assertThat(new RotatingAbsenceRun(10, Duration.ofMinutes(20)).run(6, System.out::println))
                 .isEmpty();
     }

@@ -43,7 +43,7 @@ class SiteStandingTest {
     }
 
     @Test
-    void soIsANewSiteThatIsNoVoterYet() {
+    void aNewSiteThatIsNoVoterYetIsRetiredOnlyWhileItIsInReach() {
         FleetSite added = addN0(at(200));
         hubs.run(20);
         hubs.separate("n0", "east", "west");
@@ -108,7 +108,7 @@ class SiteStandingTest {
     }
 
     @Test
-    void norIsItRetiredThroughAnotherSiteThatTheSameFileRetires() {
+    void aCutOffSiteIsNotRetiredThroughAnotherThatTheSameFileRetires() {
         retireS1AndS2ByOneFileAndCutS2Off();
 
         assertThat(hubs.hub(EAST).fleet().version())
@@ -118,7 +118,7 @@ class SiteStandingTest {
     }
 
     @Test
-    void norIfTheOtherHubHasToEndThatVote() {
+    void aCutOffSiteIsNotRetiredIfTheOtherHubHasToEndTheVote() {
         whenFirstSent(
                 SiteStandingTest::showsNextVersion,
                 () -> hubs.world().timeline().after(1_000, hubs.machine(EAST)::kill));

@@ -33,7 +33,7 @@ class SlidingPanesTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     @Slow
-    void andWhileAnOperatorChangesTheFleet(long seed) {
+    void everyPromiseHoldsWhileAnOperatorChangesTheFleet(long seed) {
         assertThat(Simulation.run(SlidingQueryScenarios.in(Scenario.operated(seed)))
                         .report())
                 .isEmpty();
@@ -63,7 +63,7 @@ class SlidingPanesTest {
     @ParameterizedTest(name = "back for {0} s")
     @ValueSource(ints = {2, 5})
     @Slow
-    void andWhenASiteLeavesAgainBeforeItHasSentThePanesOfALongOutage(int seconds) {
+    void windowsAreAnsweredThoughASiteLeavesAgainBeforeItHasSentThePanesOfALongOutage(int seconds) {
         Scenario scenario = SlidingQueryScenarios.in(Scenario.calm(new TrafficSettings(5, 300, 1.1, false, 45)))
                 .with(Fault.Kind.OUTAGE, 0, 30, 250, 0)
                 .with(Fault.Kind.OUTAGE, 0, 280 + seconds, 60, 0)

@@ -56,7 +56,7 @@ class StaleAnswersTest implements TestHooks {
     }
 
     @Test
-    void onALinkThatIsStarvedButCarriesFrames() {
+    void aSiteIsNamedAsMissingOnALinkThatIsStarvedButCarriesFrames() {
         hubs.producer(0).setFlood(100);
         put("domains", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
         hubs.run(10);
@@ -83,7 +83,7 @@ class StaleAnswersTest implements TestHooks {
     }
 
     @Test
-    void atASiteWhoseTotalsFallBehindItsLog() {
+    void aSiteWhoseTotalsFallBehindItsLogIsNamedAsMissing() {
         areCubesStuck = true;
         readFor(30);
         assertThat(namings).isPositive();
@@ -94,7 +94,7 @@ class StaleAnswersTest implements TestHooks {
     }
 
     @Test
-    void inAWindowThatALateSiteHasSealedAndLeftBehindWithoutEverBeingOutOfReach() {
+    void aLateSiteInReachIsNamedAsMissingInAWindowThatItHasSealedAndLeftBehind() {
         hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
         hubs.runUntil(40);
         areCubesStuck = true;
@@ -111,7 +111,7 @@ class StaleAnswersTest implements TestHooks {
     }
 
     @Test
-    void butNotInTheBacklogOfAnOutage() {
+    void aSiteIsNotNamedAsMissingInTheBacklogOfAnOutage() {
         hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
         hubs.runUntil(40);
         hubs.separate("s0", "east", "west");

@@ -53,7 +53,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
-    void soDoesTheOtherHubIfItHasCopiedThoseFinals() {
+    void aHubThatHasCopiedFinalsWhichTheOtherNeverJudgedPagesForThem() {
         makeFinalsAtEastWithoutJudgingThem();
         hubs.machine(WEST).start();
         hubs.run(5);
@@ -92,7 +92,7 @@ class UnjudgedFinalsTest implements TestHooks, AlertingHub.Witness {
     }
 
     @Test
-    void norIfTheSecondHubStopsWithinSeconds() {
+    void aRollingRestartRepeatsNoPageThoughTheSecondHubStopsWithinSeconds() {
         assertNoRepeatIfWestStopsAfterTheLastSiteReturns(8);
     }
 

@@ -100,7 +100,7 @@ class VotersTest {
     }
 
     @Test
-    void norABallotThatNoHubCouldOutbid() {
+    void aStolenKeyCannotInventABallotThatNoHubCouldOutbid() {
         var thief = new LyingSite();
         var hubs = new TwoHubs(thief, 5);
         hubs.put(EAST, "all", COUNT);

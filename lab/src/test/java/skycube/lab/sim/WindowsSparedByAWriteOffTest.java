@@ -110,7 +110,7 @@ class WindowsSparedByAWriteOffTest {
     }
 
     @Test
-    void alsoIfSuchASiteStillSeemsInReachWhenTheVoteBegins() {
+    void aLossWaitsForASiteThatKnowsTheClaimsAndOnlySeemsInReachWhenTheVoteBegins() {
         TwoHubs hubs = threeSitesWithOneRestored();
         hubs.reboot(WEST);
         hubs.runUntil(90);

@@ -59,7 +59,7 @@ class WrongClocksTest {
     }
 
     @Test
-    void norIsAWindowThatHasBegun404IfTheOnlySitesSealFitsThatClock() {
+    void aWindowThatHasBegunIsNot404ThoughTheOnlySitesSealFitsAHubsSlowClock() {
         var alone = new TwoHubs(TestHooks.UNTOUCHED, 1);
         alone.put(EAST, "count", COUNT);
         alone.run(25);

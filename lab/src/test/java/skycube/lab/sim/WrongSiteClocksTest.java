@@ -66,7 +66,7 @@ class WrongSiteClocksTest {
 
     /** A seal that is held looks like that of slow clocks, so the site is told the time. */
     @Test
-    void norDoesOneHubThatIsAheadByTooLittleToBeOutvoted() {
+    void aHubThatIsAheadByTooLittleToBeOutvotedHasNoSiteSealEarly() {
         TwoHubs hubs = TwoHubs.countingAll();
         SimulatedSite site = hubs.world().sites().getFirst();
         hubs.runUntil(30);

@@ -81,7 +81,7 @@ public record CutQuery(
         }
     }
 
-    /** That name, or that with a number if it is among those taken, in lower case. It is then taken too. */
+    /** Reserves an unused name, adding a number if needed. {@code taken} holds names in lower case. */
     public static String freeName(String name, Set<String> taken) {
         String free = name;
         for (int number = 1; !taken.add(lower(free)); number++) {

@@ -97,7 +97,7 @@ class OldCutCheckTest {
 
     @Test
     @KnownBug(value = "a suspect form is refused even where it did no harm", failsWith = "a subquery's order")
-    void soDoesOneWhoseRowsAreTheSameInAnyOrder() throws Exception {
+    void anOldQueryWhoseRowsAreTheSameInAnyOrderIsNotSuspended() throws Exception {
         String sql = "SELECT row_number() OVER () FROM (SELECT domain FROM requests GROUP BY 1%s)";
 
         assertThat(standing.suspensionOf(stored(sql.formatted(" ORDER BY count(*)"), sql.formatted(""))))

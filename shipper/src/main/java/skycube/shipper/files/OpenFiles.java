@@ -57,7 +57,7 @@ public final class OpenFiles implements Closeable {
         lastNeeded.put(file.listed().id(), looks);
     }
 
-    /** Looks at other files will not make this compressed one start over. */
+    /** Keeps this file's decompressor open while others are read. */
     public void keepPlaceIn(LogFile file) {
         decompressors.spare(file.content());
     }

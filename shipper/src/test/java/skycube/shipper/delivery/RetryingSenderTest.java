@@ -33,7 +33,7 @@ class RetryingSenderTest {
     }
 
     @Test
-    void itAlsoLeavesANodeThatDidNotAnswerRequestsThatWentTogether() throws InterruptedException {
+    void theSenderLeavesANodeThatDidNotAnswerRequestsThatWentTogether() throws InterruptedException {
         replies.addAll(List.of(SAVED, Reply.none("no reply in time")));
         sender.tryTogether(Collections.nCopies(2, BATCH));
         replies.addAll(List.of(SAVED, SAVED));

@@ -49,7 +49,7 @@ class SiteClientTest {
     }
 
     @Test
-    void soItDoesIfEveryReceiptArrivesWhileOtherNodesAreTried() throws Exception {
+    void aBatchGetsThroughThoughEveryReceiptArrivesWhileOtherNodesAreTried() throws Exception {
         SiteClient client = clientOfNodeThatTakes(Duration.ofMillis(300));
         loadHttpClasses();
 

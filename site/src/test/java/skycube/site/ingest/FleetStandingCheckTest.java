@@ -83,7 +83,7 @@ class FleetStandingCheckTest {
 
     /** A third ballot may yet find the retirement accepted at other sites. */
     @Test
-    void itDoesSoThroughARestartAlthoughItHasAcceptedAnotherVersionSince() throws IOException {
+    void aRetiringSitePutsOffLaterRecordsThroughARestartAlthoughItHasAcceptedAnotherVersionSince() throws IOException {
         fleet = Optional.of(FOUNDED);
         Fleet retiring = FOUNDED.with(FOUNDED.sites().getFirst().withTimes(Long.MIN_VALUE, NOW + 1_000));
         votes.apply(new VoteRequest.Fence(1, motion(1, retiring)), fleet);

@@ -166,7 +166,7 @@ class LineSyntaxTest {
     }
 
     @Test
-    void soDoesOneWithAPrefixAndTheEscapesOfNginx() throws Exception {
+    void aLineWithAPrefixAndTheEscapesOfNginxTakesColumnsFromItsResource() throws Exception {
         String line = "edge nginx: " + CLEAN.replace("\"country\":\"no\"", "\"agent\":\"\\xC3\\xA9\"");
         String body = otlp(1, carried(line)).replace("{\"scopeLogs", """
                 {"resource":{"attributes":[{"key":"country","value":{"stringValue":"no"}}]},"scopeLogs""");

@@ -32,7 +32,7 @@ class LeaderChangeRetrierTest {
     }
 
     @Test
-    void itIsRefusedInTimeIfNoneIsElected() {
+    void aBatchIsRefusedInTimeIfNoLeaderIsElected() {
         electedAt = Long.MAX_VALUE;
 
         assertThat(submit(this::outcomeNow)).isEqualTo(LeaderChangeRetrier.NO_LEADER);

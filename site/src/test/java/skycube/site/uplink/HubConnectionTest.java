@@ -57,14 +57,14 @@ final class HubConnectionTest implements Connection {
     }
 
     @Test
-    void norIsTheTimeForWhichAnAcknowledgementLayUnread() {
+    void theTimeForWhichAnAcknowledgementLayUnreadIsNotTheLinks() {
         sendFrames(0, 100, 2_000);
 
         assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
     @Test
-    void norIsTheTimeThatAFrameWaitedAtTheHub() {
+    void theTimeThatAFrameWaitedAtTheHubIsNotTheLinks() {
         waitAtHub = 3_400;
         sendFrames(0, 3_500, 0);
 

@@ -74,7 +74,7 @@ final class WithheldTotalsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     @Slow
-    void alsoIfTheTimeToMergeThemRunsOutAtAnyMoment(int seed) {
+    void groupsComeOutWholeThoughTheTimeToMergeThemRunsOutAtAnyMoment(int seed) {
         var random = new SplittableRandom(seed);
         int mostDeferred = 0;
         for (int step = 0; step < 80; step++) {
@@ -105,7 +105,7 @@ final class WithheldTotalsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void alsoIfTheyAreTakenOverFromAnother(boolean hasTime) {
+    void groupsThatAreTakenOverFromOtherTotalsComeOutWhole(boolean hasTime) {
         var random = new SplittableRandom(1);
         var other = new WithheldTotals(SHAPE, new Coarsener(Schema.CDN, List.of()));
         for (boolean isMerged : List.of(true, true, false)) {

@@ -104,7 +104,7 @@ class BusyCubeTest {
     }
 
     @Test
-    void soIsOneWithAFractionOfTheirGroups() {
+    void aWindowWithAFractionOfTheFloodedOnesGroupsIsLoadedBeforeThem() {
         var flooded = new Span(rig.sealedBefore, rig.sealedBefore + Span.SLICE_MILLIS);
         var lighter = new Span(flooded.end(), flooded.end() + Span.SLICE_MILLIS);
         rig.add(draws.flood(150_000, flooded.start()));

@@ -63,7 +63,7 @@ class MemoryTest {
 
     @Test
     @Slow
-    void soItIsIfTheViewsDifferOnlyInTheirMeasures() {
+    void oneBatchIsHandedOverEarlyUnderViewsThatDifferOnlyInTheirMeasures() {
         View plain = Draws.speedBy(Filter.all(), "domain", "path");
         assertHandedOverInParts(filters(80)
                 .map(filter -> new View.Distribution(Draws.column("latency_us"), filter))

@@ -62,7 +62,7 @@ class RandomHistoryTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     @Slow
-    void soTheyDoAtANodeThatFollowsAndLeadsByTurns(long seed) {
+    void totalsAgreeWithTheRecordsAtANodeThatFollowsAndLeadsByTurns(long seed) {
         var random = new SplittableRandom(seed);
         var rig = new Rig(Rig.rollingUp().withLimits(random.nextBoolean() ? 400_000 : 1 << 28, 2));
         var history = new History(rig, random);
@@ -84,7 +84,7 @@ class RandomHistoryTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     @Slow
-    void soTheyDoOnRealThreadsAndFiles(long seed, @TempDir Path folder) throws IOException {
+    void totalsAgreeWithTheRecordsOnRealThreadsAndFiles(long seed, @TempDir Path folder) throws IOException {
         var threads = Executors.newCachedThreadPool();
         var phaser = new Phaser(1);
         Executor counted = task -> {

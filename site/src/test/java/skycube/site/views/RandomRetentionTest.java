@@ -45,7 +45,7 @@ class RandomRetentionTest {
     /** The operator takes the new name back only if the nodes refuse it. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-    void soItDoesAfterALevelIsRenamedOnAllNodesAtOnce(int seed) {
+    void everyNodeAnswersForEveryMinuteAfterALevelIsRenamedOnAllNodesAtOnce(int seed) {
         var random = new SplittableRandom(seed);
         var file =
                 new ClusterLayout(Schema.CDN, List.of("east"), List.of(new ClusterLayout.Site(Oracle.PLACE, "east")));

@@ -116,7 +116,7 @@ final class EvaluatorTest {
     }
 
     @Test
-    void itIsStoredIfNothingHasChanged() {
+    void anEvaluatedFinalIsStoredIfNothingHasChangedMeanwhile() {
         finishEvaluation();
 
         assertThat(finals.get(PLAN, WINDOW, List.of()).orElseThrow().rows().count())
@@ -124,7 +124,7 @@ final class EvaluatorTest {
     }
 
     @Test
-    void itIsDroppedIfTheHubHasDiscardedItsFinals() {
+    void anEvaluatedFinalIsDroppedIfTheHubHasDiscardedItsFinals() {
         pending.drop(new AnswerReply.NotFound("the query has been deleted"));
         finals.deleteEndingAfter(Long.MIN_VALUE);
         finishEvaluation();
@@ -133,7 +133,7 @@ final class EvaluatorTest {
     }
 
     @Test
-    void itIsWorkedOutAgainIfTheFleetHasChanged() {
+    void anEvaluatedFinalIsWorkedOutAgainIfTheFleetHasChanged() {
         FleetSite writtenOff = fleet.site("fra").orElseThrow().with(new FleetSite.WriteOff(0, WINDOW.end()));
         knowledge.onFleet(fleet.with(writtenOff).succeeding(fleet, fleet.version() + 1));
         publisher.onFleetChanged();

@@ -37,7 +37,7 @@ final class PublishDelayTest {
     }
 
     @Test
-    void behindABacklogItIsShownASecondSooner() {
+    void behindABacklogAWideAnswerIsShownASecondSooner() {
         PublishDelay holding = holding(Blur.WIDE, 5_000);
         holding.onEvaluated(
                 Blur.WIDE, true, new LinkConditions(true, false, () -> Now.LONG_AGO), new Now(EVALUATED_AT, 0));
@@ -47,7 +47,7 @@ final class PublishDelayTest {
     }
 
     @Test
-    void itIsShownSoonerStillWhileEverySiteIsBeingHeard() {
+    void aWideAnswerIsShownSoonestWhileEverySiteIsBeingHeard() {
         PublishDelay holding = holding(Blur.WIDE, 5_000);
         holding.onEvaluated(
                 Blur.WIDE,
@@ -60,7 +60,7 @@ final class PublishDelayTest {
     }
 
     @Test
-    void butNotOnceALinkHasLackedRoomForItsGroups() {
+    void aWideAnswerIsNotShownEarlyOnceALinkHasLackedRoomForItsGroups() {
         PublishDelay holding = holding(Blur.WIDE, 5_000);
         var later = new Now(EVALUATED_AT + 7_000, 0);
         holding.onEvaluated(Blur.WIDE, true, new LinkConditions(true, true, later::elapsed), later);

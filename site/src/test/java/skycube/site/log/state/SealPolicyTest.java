@@ -119,7 +119,7 @@ class SealPolicyTest {
     }
 
     @Test
-    void soMayOneThatTheSiteRefusesForAMomentBeforeItMeetsANodeThatIsLongAway() {
+    void aProducerThatIsRefusedForAMomentMayThenSpendTenSecondsOnANodeThatIsLongAway() {
         runTo(30_000, () -> away("a"));
         runTo(31_000, () -> {
             away("a");
@@ -131,7 +131,7 @@ class SealPolicyTest {
     }
 
     @Test
-    void soMayOneThatIsSendingABacklog() {
+    void aProducerThatIsSendingABacklogMaySpendTenSecondsOnAFailedFollower() {
         runTo(4_000, () -> send("p", elapsed));
         runTo(60_000, () -> {
             send("p", elapsed / 10 + 4_000);
@@ -216,7 +216,7 @@ class SealPolicyTest {
     }
 
     @Test
-    void soDoesOneThatSlowReceiptsPutEverFurtherBehind() {
+    void aProducerThatSlowReceiptsPutEverFurtherBehindHoldsTheSeal() {
         runTo(60_000, () -> {
             send("p", elapsed / 2);
             keepReceiptsWaiting();
