@@ -1,26 +1,36 @@
 package skycube.lab.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+import skycube.cube.Batch;
 import skycube.cube.Column;
 import skycube.cube.Schema;
-import skycube.lab.client.Folders;
+import skycube.cube.Span;
+import skycube.lab.client.NodeHttpClient;
+import skycube.sql.Row;
 
 /**
  * The records of light sites, in DuckDB. Those sites play few batches many times, so the table {@code records} holds
  * each batch once, and {@code plays} says where and when it counts.
  */
 public final class LightSiteRecords implements AutoCloseable {
-    /** So many records, about 140 MB of text, lie on the disk at a time. */
-    private static final int PIECE_RECORDS = 1_000_000;
+    /** Doubles, which may differ in their last digits, do not count. */
+    private static final Comparator<JsonNode> BY_VALUES_AS_TEXT = Comparator.comparing(
+            row -> row.valueStream().filter(value -> !value.isDouble()).toList().toString());
 
     private final Schema schema;
     private final ToDoubleFunction<String> floodParts;
@@ -33,12 +43,37 @@ public final class LightSiteRecords implements AutoCloseable {
         this.floodParts = floodParts;
         duck = new ScratchDatabase(scratch);
         addPlays(batches);
-        for (int first = 0, end = 0; first < batches.size(); first = end) {
-            for (int records = 0; end < batches.size() && records < PIECE_RECORDS; end++) {
-                records += batches.get(end).records();
-            }
-            addRecords(batches, first, end);
+        addRecords(batches);
+    }
+
+    /**
+     * Where those rows differ from DuckDB's for any SQL over the window's records.
+     *
+     * @param sql its rows are compared in their order only if it ends in an ORDER BY. It must then break its ties
+     */
+    public Optional<String> difference(String sql, Span window, List<Row> rows) throws SQLException {
+        duck.execute("""
+                CREATE OR REPLACE VIEW %s AS SELECT *, epoch_ms(booked) AS ts FROM records JOIN plays USING (batch)
+                WHERE booked >= %d AND booked < %d""".formatted(schema.table(), window.start(), window.end()));
+        var expected = new ArrayList<JsonNode>();
+        for (JsonNode row : duck.rows(sql)) {
+            expected.add(byPlace(row.valueStream().toList()));
         }
+        var actual = new ArrayList<JsonNode>();
+        for (Row row : rows) {
+            actual.add(byPlace(row.values().stream().map(Row.Value::shown).toList()));
+        }
+        if (!sql.matches("(?is).* ORDER BY [^()]*(\\([^()]*\\)[^()]*)*")) {
+            expected.sort(BY_VALUES_AS_TEXT);
+            actual.sort(BY_VALUES_AS_TEXT);
+        }
+        return ValueComparison.difference(expected, actual);
+    }
+
+    private static JsonNode byPlace(List<?> values) {
+        ObjectNode row = NodeHttpClient.JSON.createObjectNode();
+        values.forEach(value -> row.set("column " + row.size(), NodeHttpClient.JSON.valueToTree(value)));
+        return row;
     }
 
     /** The truth as the query with that text sees it. */
@@ -79,28 +114,35 @@ public final class LightSiteRecords implements AutoCloseable {
                     site: VARCHAR, region: VARCHAR, position: BIGINT, booked: BIGINT})""".formatted(ScratchDatabase.quote(file)));
     }
 
-    private void addRecords(List<PlayedBatch> batches, int first, int end) throws IOException, SQLException {
-        Path folder = Files.createDirectory(duck.file("piece"));
-        IntStream.range(first, end).parallel().forEach(batch -> {
-            try {
-                Files.write(
-                        folder.resolve(Integer.toString(batch)),
-                        batches.get(batch).lines());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        String columns = schema.columns().stream()
+    private void addRecords(List<PlayedBatch> batches) throws SQLException {
+        duck.execute(schema.fields().stream()
+                .map(field -> RawRecords.valueOf(field) + " " + ScratchDatabase.type(field))
+                .collect(Collectors.joining(", ", "CREATE TABLE fields (batch INT, ", ")")));
+        IntStream.range(0, batches.size())
+                .parallel()
+                .forEach(number -> append(number, batches.get(number).batch()));
+        duck.execute(schema.columns().stream()
                 .filter(column -> !(column instanceof Column.Location))
                 .map(column -> RawRecords.valueOf(column) + " AS \"" + column.name() + '"')
-                .collect(Collectors.joining(", "));
-        duck.execute(
-                "%s SELECT parse_filename(filename)::INT AS batch, %s FROM read_ndjson(%s, columns = %s, filename = true)"
-                        .formatted(
-                                first == 0 ? "CREATE TABLE records AS" : "INSERT INTO records",
-                                columns,
-                                ScratchDatabase.quote(folder.resolve("*")),
-                                RawRecords.lineTypes(schema)));
-        Folders.delete(folder);
+                .collect(Collectors.joining(", ", "CREATE VIEW records AS SELECT batch, ", " FROM fields")));
+    }
+
+    private void append(int number, Batch batch) {
+        try (DuckDBConnection own = duck.connectAgain();
+                DuckDBAppender rows = own.createAppender("fields")) {
+            for (int record = 0; record < batch.size(); record++) {
+                rows.beginRow().append(number);
+                for (Column.Field field : schema.fields()) {
+                    if (field.type() == Column.Type.TEXT) {
+                        rows.append(batch.texts(field).text(record));
+                    } else {
+                        rows.append(batch.integers(field)[record]);
+                    }
+                }
+                rows.endRow();
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

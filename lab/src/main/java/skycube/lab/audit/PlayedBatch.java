@@ -2,6 +2,7 @@ package skycube.lab.audit;
 
 import java.util.List;
 import java.util.function.Supplier;
+import skycube.cube.Batch;
 import skycube.cube.SiteLocation;
 import skycube.lab.traffic.RequestSource;
 
@@ -13,7 +14,7 @@ import skycube.lab.traffic.RequestSource;
 public record PlayedBatch(Supplier<RequestSource> source, int records, double floodPart, List<Play> plays) {
     public record Play(SiteLocation place, long position, long bookedMillis) {}
 
-    byte[] lines() {
-        return source.get().lines(records, 0, 1_000);
+    Batch batch() {
+        return source.get().batch(records, 0, 1_000);
     }
 }

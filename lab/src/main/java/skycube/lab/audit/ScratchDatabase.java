@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.lab.client.Folders;
@@ -38,6 +39,11 @@ final class ScratchDatabase implements AutoCloseable {
 
     Path file(String name) {
         return folder.resolve(name);
+    }
+
+    /** A connection for another thread. */
+    DuckDBConnection connectAgain() throws SQLException {
+        return connection.unwrap(DuckDBConnection.class).duplicate();
     }
 
     void execute(String sql) throws SQLException {

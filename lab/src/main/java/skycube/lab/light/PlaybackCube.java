@@ -2,6 +2,7 @@ package skycube.lab.light;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ import skycube.cube.aggregate.ExactPercentileView;
 import skycube.cube.aggregate.RangeSplitter;
 import skycube.cube.aggregate.SliceAccumulator;
 import skycube.cube.aggregate.ViewLocationSpecializer;
+import skycube.lab.audit.PlayedBatch;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.SiteRecordSource;
 import skycube.site.Cube;
@@ -92,6 +94,30 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
     /** What a span holds as of any position, to check an answer with. */
     public PartialTotals totals(View view, Span span, long through) {
         return total(List.of(track(view)), seconds(span, through).toArray()).getFirst();
+    }
+
+    /** Adds each batch that it plays, floods included, to those of other cubes. The key tells equal batches. */
+    public void addPlayedBatches(Map<Object, PlayedBatch> batches) {
+        ReelRecords records = reel.records();
+        seconds(traffic, Long.MAX_VALUE).forEach(second -> {
+            var play = new PlayedBatch.Play(place, second + 1, 1000 * second);
+            playlist.batches(second)
+                    .forEach(batch -> batches.computeIfAbsent(
+                                    List.of(reel, batch),
+                                    _ -> new PlayedBatch(
+                                            () -> records.batch().apply(batch),
+                                            records.batchRecords(),
+                                            0,
+                                            new ArrayList<>()))
+                            .plays()
+                            .add(play));
+            if (playlist.floodRecords(second, 1) > 0) {
+                batches.put(
+                        play,
+                        new PlayedBatch(
+                                () -> playlist.flood(second), playlist.floodRecords(second, 1), 1, List.of(play)));
+            }
+        });
     }
 
     @Override

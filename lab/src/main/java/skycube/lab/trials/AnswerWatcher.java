@@ -2,6 +2,7 @@ package skycube.lab.trials;
 
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ final class AnswerWatcher {
     private final Set<Reading> owed = new LinkedHashSet<>();
     private final Map<Asked, ReferenceAnswerCalculator> finals = new HashMap<>();
     private final Map<Long, Long> recountedAt = new HashMap<>();
+    private final Map<String, Map<Span, Answer>> finalsOfParts = new HashMap<>();
     private final Set<String> read;
     private long caughtUpAt;
     private long degradedAnswers;
@@ -84,6 +86,11 @@ final class AnswerWatcher {
         };
     }
 
+    /** By their windows, the finals of a part of a {@link TrialCutQuery}. */
+    Map<Span, Answer> finalsOfPart(String name) {
+        return finalsOfParts.getOrDefault(name, Map.of());
+    }
+
     long degradedAnswers() {
         return degradedAnswers;
     }
@@ -115,6 +122,11 @@ final class AnswerWatcher {
             measureBounds(plan, answer);
         }
         if (answer.isFinal() && owed.remove(reading)) {
+            if (TrialCutQuery.isPart(reading.query())) {
+                finalsOfParts
+                        .computeIfAbsent(reading.query(), _ -> new LinkedHashMap<>())
+                        .put(answer.window(), answer);
+            }
             caughtUpAt = answer.window().end() <= setup.measured().end() ? now : caughtUpAt;
             check(
                     reading,

@@ -1,6 +1,10 @@
 package skycube.lab.trials;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -13,6 +17,8 @@ import skycube.cube.ViewDemand;
 import skycube.hub.Hub;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.audit.Findings;
+import skycube.lab.audit.LightSiteRecords;
+import skycube.lab.audit.PlayedBatch;
 import skycube.lab.light.PlaybackCube;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.TestHooks;
@@ -83,6 +89,26 @@ final class Trial implements TestHooks {
     /** How many of the streamed answers were not exact. */
     long degradedAnswers() {
         return watch.degradedAnswers();
+    }
+
+    /** Once it has run, checks the finals of those queries, whose parts it has had, against DuckDB. */
+    void recount(List<TrialCutQuery> queries) {
+        if (queries.isEmpty()) {
+            return;
+        }
+        var batches = new LinkedHashMap<Object, PlayedBatch>();
+        setup.layout()
+                .sites()
+                .forEach(site -> setup.cube(site, Runnable::run, () -> 0).addPlayedBatches(batches));
+        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+        try (var records =
+                new LightSiteRecords(setup.layout().schema(), List.copyOf(batches.values()), _ -> 1, scratch)) {
+            for (TrialCutQuery query : queries) {
+                query.recount(watch::finalsOfPart, records, findings);
+            }
+        } catch (IOException | SQLException e) {
+            throw new IllegalStateException("the records could not be recounted", e);
+        }
     }
 
     private long now() {

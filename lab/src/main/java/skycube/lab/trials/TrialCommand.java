@@ -5,8 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -71,7 +74,10 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
     private int sites = 2;
 
-    @Option(names = "--read", paramLabel = "N", description = "Follow only the first N queries until the traffic ends.")
+    @Option(
+            names = "--read",
+            paramLabel = "N",
+            description = "Follow only the first N queries or parts until the traffic ends.")
     private int read = Integer.MAX_VALUE;
 
     @Mixin
@@ -110,6 +116,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             description = "Appends the first site's frames to this file, for `codecs --frames`.")
     private @Nullable Path recording;
 
+    /** By the queries of a setup, those of which they include the parts. */
+    private final Map<List<Query>, List<TrialCutQuery>> cutQueries = new HashMap<>();
+
     @Override
     public Integer call() throws IOException {
         var findings = new Findings();
@@ -128,6 +137,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     private String runAndReport(Setup setup, Findings findings) {
         var trial = new Trial(setup, findings, this::recorded, showsAccount);
         TrialMetricsCollector score = trial.run();
+        trial.recount(cutQueries.getOrDefault(setup.queries(), List.of()));
         if (out != null) {
             try {
                 score.writeSeconds(
@@ -147,9 +157,15 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         var setups = new ArrayList<Setup>();
         for (String set : querySets) {
             for (int refresh : refreshes) {
-                List<Query> queries = queries(set, profile, layout).stream()
-                        .map(query -> refresh == 0 ? query : query.withRefresh(refresh))
-                        .toList();
+                var queries = new ArrayList<Query>();
+                var cuts = new ArrayList<TrialCutQuery>();
+                for (Query written : queries(set, profile, layout)) {
+                    Query query = refresh == 0 ? written : written.withRefresh(refresh);
+                    Optional<TrialCutQuery> cut = TrialCutQuery.of(layout.schema(), query);
+                    cut.ifPresent(cuts::add);
+                    queries.addAll(cut.map(TrialCutQuery::parts).orElse(List.of(query)));
+                }
+                cutQueries.put(queries, cuts);
                 String name = set + (refresh == 0 ? "" : " every " + refresh + " s");
                 cases.forEach(faults -> designs.forEach(design -> setups.add(new Setup(
                         String.join(", ", design, name, faults),

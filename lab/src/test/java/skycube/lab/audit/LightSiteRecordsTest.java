@@ -70,7 +70,8 @@ class LightSiteRecordsTest {
         for (PlayedBatch batch : batches) {
             for (PlayedBatch.Play play : batch.plays()) {
                 String start = "{\"position\":%d,\"booked\":%d,".formatted(play.position(), play.bookedMillis());
-                String lines = new String(batch.lines(), UTF_8).replace("{", start);
+                String lines =
+                        new String(batch.source().get().lines(batch.records(), 0, 1_000), UTF_8).replace("{", start);
                 truth.add(play.place(), new ByteArrayInputStream(lines.getBytes(UTF_8)));
             }
         }

@@ -256,6 +256,23 @@ class TrialTest {
         assertThat(objection.apply(through)).isPresent();
     }
 
+    @Test
+    @Slow
+    void theFinalsOfACutQueryAreComparedWithDuckDbOverTheRecords() {
+        String sql = "SELECT region, status, count(DISTINCT domain) AS n FROM requests GROUP BY ALL";
+        TrialCutQuery right =
+                TrialCutQuery.of(Schema.CDN, new Query("n", sql, 60)).orElseThrow();
+        var wrong = new TrialCutQuery(new Query("n", sql.replace("domain", "path"), 60), right.cut(), right.plans());
+        var findings = new Findings();
+        var trial = new Trial(setup(DesignVariant.BUILT, right.parts(), USUAL_LINK, 1), findings);
+        trial.run();
+
+        trial.recount(List.of(right, wrong));
+
+        assertThat(findings.counted("finals of cut queries recounted")).isEqualTo(2);
+        assertThat(findings.examples()).singleElement().asString().startsWith("wrong: n ");
+    }
+
     private static List<Query> having(String condition) {
         return List.of(new Query(
                 "rule", "SELECT domain, count(*) AS n FROM requests GROUP BY domain HAVING " + condition, 60));
