@@ -346,6 +346,41 @@ paths:
       responses:
         "204": {description: It is deleted.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/boards:
+    get:
+      tags: [hub]
+      summary: List the boards that the token may see
+      responses:
+        "200":
+          description: In the order of their names.
+          content:
+            application/json:
+              schema: {type: object, required: [boards], properties: {boards: {type: array, items: {$ref: "#/components/schemas/Board"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/boards/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: owner, in: query, description: "Whose board it is, if not the token's own.", schema: {type: string}}
+    put:
+      tags: [hub]
+      summary: Add or replace a board of the console
+      requestBody: {required: true, description: "Up to 64 KiB.", content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200": {description: It has replaced another., content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}}
+        "201": {description: It is new., content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [hub]
+      summary: Read a board
+      responses:
+        "200": {description: The document as it was put., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [hub]
+      summary: Delete a board
+      responses:
+        "204": {description: It is deleted.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sql:
     post:
       tags: [hub, site]
@@ -680,6 +715,10 @@ components:
       type: object
       properties: {_bounds: {$ref: "#/components/schemas/Bounds"}, _maybe: {const: true}}
       additionalProperties: {type: [string, number, boolean, array, object, "null"]}
+    Board:
+      type: object
+      required: [name, owner, updated_at, bytes]
+      properties: {name: {type: string}, owner: {type: string}, updated_at: {type: integer}, bytes: {type: integer}}
     Lookup:
       type: object
       required: [name, rows, columns]

@@ -51,6 +51,9 @@ public enum Feature {
     /** A definition may have {@link QueryOptions}, and its rule annotations and a tolerance. */
     QUERY_OPTIONS(10),
 
+    /** The catalog may hold boards: see {@link LookupPiece#isBoard}. */
+    BOARDS(10),
+
     /** A hub may put a {@link Bundle} into the catalog. */
     BUNDLES(10);
 

@@ -17,6 +17,14 @@ public record LookupPiece(String lookup, long upload, int index, int count, byte
     /** With its heading, a piece then fits one of the catalog's messages. */
     public static final int MAX_BYTES = 30 << 10;
 
+    /** Begins the name of a board's upload. No lookup's name can. */
+    public static final String BOARD_PREFIX = "~board/";
+
+    /** Whether an upload of that name is a board of the console, which is kept as a lookup is, and is no table. */
+    public static boolean isBoard(String upload) {
+        return upload.startsWith(BOARD_PREFIX);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof LookupPiece piece

@@ -172,10 +172,15 @@ public final class HttpCall {
      * The body, which must be a JSON object with no other keys than these. Read it within {@link Problem#ifInvalid}.
      */
     public ConfigValueReader json(String... keys) throws IOException {
+        JsonNode read = parseJson(body(MAX_JSON_BYTES));
+        document = read;
+        return Problem.ifInvalid(() -> ConfigValueReader.root(read).allowing(keys));
+    }
+
+    /** It is 400 unless the body is JSON. */
+    public static JsonNode parseJson(byte[] body) throws IOException {
         try {
-            JsonNode read = Json.MAPPER.readTree(body(MAX_JSON_BYTES));
-            document = read;
-            return Problem.ifInvalid(() -> ConfigValueReader.root(read).allowing(keys));
+            return Json.MAPPER.readTree(body);
         } catch (JsonProcessingException | CharConversionException e) {
             throw new Problem(
                     400,

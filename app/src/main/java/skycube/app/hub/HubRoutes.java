@@ -47,6 +47,7 @@ final class HubRoutes {
                     HubMetrics.report(hubCaller, statusCache, metrics);
                 });
         addQueries(routes, sql, statusCache);
+        addBoards(routes, new BoardHandlers(hubCaller));
         addAnswers(routes, answers, streams);
         addAlerts(routes, hubCaller, alerts);
         addFleet(
@@ -76,6 +77,13 @@ final class HubRoutes {
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)
                 .add("DELETE", "/v1/lookups/{name}", OPERATOR, lookups::delete);
+    }
+
+    private static void addBoards(Routes routes, BoardHandlers boards) {
+        routes.add("GET", "/v1/boards", SCOPED, boards::list)
+                .add("PUT", "/v1/boards/{name}", SCOPED, boards::put, "owner")
+                .add("GET", "/v1/boards/{name}", SCOPED, boards::get, "owner")
+                .add("DELETE", "/v1/boards/{name}", SCOPED, boards::delete, "owner");
     }
 
     private static void addAnswers(Routes routes, AnswerHandlers answers, StreamHandlers streams) {

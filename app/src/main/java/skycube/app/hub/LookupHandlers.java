@@ -89,13 +89,16 @@ final class LookupHandlers {
             }
             return hub.putLookup(name, content, owner, CONFIRM_MILLIS, now);
         });
+        return hadName(change, "Delete lookups, or the queries that keep their old versions");
+    }
+
+    /** Returns whether the name was in use, or throws the refusal. */
+    static boolean hadName(LookupChangeResult change, String howToMakeRoom) {
         return switch (change) {
             case LookupChangeResult.Stored(boolean hadLookup) -> hadLookup;
             case LookupChangeResult.NoRoom(String detail) ->
-                throw new Problem(
-                        422,
-                        "there is no room for it: " + detail
-                                + ". Delete lookups, or the queries that keep their old versions");
+                throw new Problem(422, "there is no room for it: " + detail + ". " + howToMakeRoom);
+            case LookupChangeResult.UpgradeUnconfirmed() -> throw QueryHandlers.upgradeUnconfirmed("boards");
             case LookupChangeResult.Unconfirmed() -> throw new Problem(503, QueryHandlers.UNCONFIRMED);
         };
     }

@@ -43,10 +43,6 @@ record QueryHandlers(
 
     private static final String NOT_FREE = "that name is not free; choose another";
 
-    private static final String UPGRADE_UNCONFIRMED =
-            "release 0.3 cannot read on_demand, keep, annotations or tolerate_missing, and a node may still be rolled back to it."
-                    + " Nothing was changed. Upgrade every node, and then run `skycube confirm-release`";
-
     /** A final must outlast the longest window, and the time that a hub may take to copy it. */
     private static final long MIN_KEEP_MILLIS = Times.duration("1d");
 
@@ -75,7 +71,8 @@ record QueryHandlers(
                         .with("existing", json(holder));
             case RegistrationResult.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
-            case RegistrationResult.UpgradeUnconfirmed() -> throw new Problem(409, UPGRADE_UNCONFIRMED);
+            case RegistrationResult.UpgradeUnconfirmed() ->
+                throw upgradeUnconfirmed("on_demand, keep, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
@@ -177,6 +174,13 @@ record QueryHandlers(
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
         return holder;
+    }
+
+    static Problem upgradeUnconfirmed(String what) {
+        return new Problem(
+                409,
+                "release 0.3 cannot read " + what + ", and a node may still be rolled back to it."
+                        + " Nothing was changed. Upgrade every node, and then run `skycube confirm-release`");
     }
 
     static Problem unknown(String name) {

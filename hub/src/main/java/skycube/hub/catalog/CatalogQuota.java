@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import skycube.cube.OwnerShare;
 import skycube.wire.Catalog;
+import skycube.wire.LookupPiece;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -23,11 +24,17 @@ final class CatalogQuota {
 
     static final int MAX_LOOKUP_PIECES = 5_000;
 
+    /** A replaced version counts too, for the two minutes or so until it is cleared away. */
+    static final int MAX_BOARD_PIECES = 2_000;
+
+    static final int MAX_BOARD_BYTES = 4 << 20;
+
     static final int MAX_LOOK_BACKS = 1_000;
     static final int MAX_LOOK_BACK_BYTES = 4 << 20;
 
     private final Usage standing = new Usage("standing queries", MAX_QUERIES, MAX_QUERY_BYTES);
     private final Usage lookups = new Usage("pieces of lookups", MAX_LOOKUP_PIECES, MAX_LOOKUP_BYTES);
+    private final Usage boards = new Usage("pieces of boards", MAX_BOARD_PIECES, MAX_BOARD_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
 
     /** The hubs make them by themselves, so they take no room from any owner. They are as bounded as their members are. */
@@ -99,7 +106,7 @@ final class CatalogQuota {
     private Usage usageOf(Catalog.Entry entry) {
         if (entry instanceof QueryDefinition definition
                 && definition.lookupPiece().isPresent()) {
-            return lookups;
+            return LookupPiece.isBoard(definition.lookupPiece().get().lookup()) ? boards : lookups;
         }
         if (entry instanceof QueryDefinition definition && definition.bundle().isPresent()) {
             return bundles;

@@ -18,6 +18,7 @@ import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.DeletedIds;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
@@ -274,6 +275,10 @@ public final class CatalogWriter {
                         views.get(part)))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    boolean isOn(Feature feature) {
+        return feature.isOnIn(links.sites().fleet());
     }
 
     long time() {

@@ -10,9 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import skycube.cube.Now;
 import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupUpload;
+import skycube.wire.Feature;
+import skycube.wire.LookupPiece;
 import skycube.wire.QueryDefinition;
 
-/** Uploads and deletes lookups. A request that repeats a lookup's latest change succeeds too, and adds nothing. */
+/** Uploads and deletes lookups and boards. A request that repeats a lookup's latest change succeeds too, and adds nothing. */
 public final class LookupUploader {
     private final CatalogWriter writer;
 
@@ -31,7 +33,10 @@ public final class LookupUploader {
     }
 
     private CompletableFuture<LookupChangeResult> putAsKnown(String name, byte[] content, String owner, long deadline) {
-        Optional<String> holder = writer.lookups().current(name).map(LookupUpload::owner);
+        if (LookupPiece.isBoard(name) && content.length > 0 && !writer.isOn(Feature.BOARDS)) {
+            return completedFuture(new LookupChangeResult.UpgradeUnconfirmed());
+        }
+        Optional<String> holder = writer.lookups().inForce(name).map(LookupUpload::owner);
         if (!holder.orElse(owner).equals(owner)) {
             // The caller has checked the client's right to a lookup that had another owner, or none.
             return completedFuture(new LookupChangeResult.Unconfirmed());

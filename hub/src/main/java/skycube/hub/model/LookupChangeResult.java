@@ -12,6 +12,9 @@ public sealed interface LookupChangeResult {
     /** Nothing was changed. */
     record NoRoom(String detail) implements LookupChangeResult {}
 
+    /** It is a board, and the fleet has not confirmed this release. Nothing was changed. */
+    record UpgradeUnconfirmed() implements LookupChangeResult {}
+
     /** No second machine confirmed it in time. It may still take effect, and repeating it is safe. */
     record Unconfirmed() implements LookupChangeResult {}
 }

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.wire.Catalog;
 
 /** Says which upload has which name, from a catalog alone, so that hubs with equal catalogs agree. It is immutable. */
@@ -36,11 +37,24 @@ public final class LookupIndex {
 
     /** The lookups that are in force, in the order of their names. */
     public List<LookupUpload> current() {
-        return latest.values().stream().filter(upload -> !upload.isDeletion()).toList();
+        return inForce().filter(upload -> !upload.isBoard()).toList();
     }
 
     public Optional<LookupUpload> current(String name) {
+        return inForce(name).filter(upload -> !upload.isBoard());
+    }
+
+    public List<LookupUpload> boards() {
+        return inForce().filter(LookupUpload::isBoard).toList();
+    }
+
+    /** The lookup or the board whose upload has that name. */
+    public Optional<LookupUpload> inForce(String name) {
         return latest(name).filter(upload -> !upload.isDeletion());
+    }
+
+    private Stream<LookupUpload> inForce() {
+        return latest.values().stream().filter(upload -> !upload.isDeletion());
     }
 
     public Optional<LookupUpload> latest(String name) {
@@ -54,7 +68,7 @@ public final class LookupIndex {
 
     public boolean isCurrent(long id) {
         return whole(id)
-                .flatMap(upload -> current(upload.name()))
+                .flatMap(upload -> inForce(upload.name()))
                 .filter(upload -> upload.id() == id)
                 .isPresent();
     }

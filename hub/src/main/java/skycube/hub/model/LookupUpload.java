@@ -7,7 +7,7 @@ import skycube.wire.LookupPiece;
 import skycube.wire.QueryDefinition;
 
 /**
- * One version of a lookup, as the catalog has it. It is immutable.
+ * One version of a lookup or a board, as the catalog has it. It is immutable.
  *
  * @param pieces in their order
  */
@@ -34,6 +34,10 @@ public record LookupUpload(List<QueryDefinition> pieces) {
 
     public boolean isWhole() {
         return pieces.size() == first().count();
+    }
+
+    public boolean isBoard() {
+        return LookupPiece.isBoard(name());
     }
 
     public boolean isDeletion() {

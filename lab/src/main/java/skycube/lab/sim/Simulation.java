@@ -49,6 +49,7 @@ public final class Simulation {
     private final List<SiteReceiptHistory> histories = new ArrayList<>();
     private final List<SimulatedQueryOwner> operators;
     private Optional<LeasedProducers> leases = Optional.empty();
+    private Optional<SimulatedBoardOwner> board = Optional.empty();
     private long answers;
     private long degradedAnswers;
     private long lastOwedAt;
@@ -78,6 +79,9 @@ public final class Simulation {
         }
         if (!scenario.actions().isEmpty() && scenario.seed() % 5 == 3) {
             new QueryNameClashScenario(world, scenario.seed()).start();
+        }
+        if (scenario.actions().isEmpty() && scenario.seed() % 5 == 3) {
+            board = Optional.of(new SimulatedBoardOwner(this, scenario.seed()));
         }
         this.administrator = new FleetActionRunner(this, scenario);
         var saboteur = new FaultInjector(world, producers, this::onDiskLost, administrator::needsDiskOf);
@@ -202,6 +206,7 @@ public final class Simulation {
             if (timeline.now() > horizon() || isOverdue) {
                 var owed = administrator
                         .unfinished()
+                        .or(() -> board.flatMap(SimulatedBoardOwner::unfinished))
                         .or(() -> operators.stream()
                                 .flatMap(operator -> operator.unfinished().stream())
                                 .findFirst());

@@ -70,6 +70,7 @@ class ScopedTokenTest {
             checkQuestions(as(customer, east), east);
             checkQuestions(as(customer, site), site);
             checkOtherRoutes(as(customer, east), as(customer, site));
+            checkBoards(as(customer, east), as(reader, east), east);
             checkPostgres(postgres);
             checkReader(as(reader, east));
             checkQuotas(folder.resolve(Cluster.TOPOLOGY), east, site);
@@ -160,6 +161,24 @@ class ScopedTokenTest {
         assertThat(hub.read("/v1/status").fieldNames())
                 .toIterable()
                 .containsOnly("hub", "version", "time", "you", "role");
+    }
+
+    private void checkBoards(NodeHttpClient shop, NodeHttpClient onlyReads, NodeHttpClient admin) throws Exception {
+        assertThat(admin.put("/v1/boards/main", Map.of()).status()).isEqualTo(201);
+        String owner = admin.read("/v1/boards").at("/boards/0/owner").asText();
+        String theirs = "/v1/boards/main?owner=" + owner;
+
+        assertThat(shop.put("/v1/boards/main", Map.of()).status()).isEqualTo(201);
+        assertThat(shop.read("/v1/boards").findValuesAsText("owner"))
+                .singleElement()
+                .isNotEqualTo(owner);
+        assertThat(shop.get(theirs).status()).isEqualTo(404);
+        assertThat(shop.put(theirs, Map.of()).status()).isEqualTo(404);
+        assertThat(onlyReads.get(theirs).status()).isEqualTo(200);
+        assertThat(onlyReads.put(theirs, Map.of()).status()).isEqualTo(403);
+        assertThat(admin.put(theirs, Map.of("title", "x".repeat(70_000))).status())
+                .isEqualTo(413);
+        assertThat(admin.read("/v1/lookups").get("lookups")).hasSize(1);
     }
 
     private void checkPostgres(String address) throws Exception {

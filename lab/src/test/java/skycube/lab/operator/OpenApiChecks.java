@@ -121,6 +121,12 @@ abstract class OpenApiChecks {
         expect(200, "hub", "GET /v1/lookups/{name}", "meanings", null);
         expect(204, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
         expect(404, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
+        expect(201, "hub", "PUT /v1/boards/{name}", "incident", "{}");
+        expect(400, "hub", "PUT /v1/boards/{name}", "incident", "[]");
+        expect(200, "hub", "GET /v1/boards", "", null);
+        expect(200, "hub", "GET /v1/boards/{name}", "incident", null);
+        expect(204, "hub", "DELETE /v1/boards/{name}", "incident", null);
+        expect(404, "hub", "GET /v1/boards/{name}", "incident", null);
         expect(200, "hub", "GET /v1/queries", "", null);
         expect(200, "hub", "GET /v1/queries/{name}", "statuses", null);
         expect(204, "hub", "DELETE /v1/queries/{name}", "statuses", null);

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.model.BoardName;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.QueryRequest;
@@ -45,6 +46,33 @@ class CatalogChangesTest {
         bringBackS0();
 
         assertThat(lookupsAt(EAST)).containsExactly("old first", "prices first").isEqualTo(lookupsAt(WEST));
+    }
+
+    @Test
+    void aBoardOutlastsALostDiskAndAnAbsentSiteAndIsNoLookup() {
+        String board = new BoardName("incident", "test").upload();
+        upload(EAST, board, "first");
+        leaveEastWithS0AndS1();
+        upload(EAST, board, "second");
+        loseEastsDiskAndS0();
+        hubs.run(CLEARING_SECONDS);
+
+        assertThat(hubs.hub(WEST).lookups().boards())
+                .singleElement()
+                .satisfies(kept -> assertThat(kept.content()).asString(UTF_8).isEqualTo("second"));
+        assertThat(hubs.hub(WEST).lookups().all()).hasSize(1);
+        assertThat(hubs.hub(WEST).lookups().current(board)).isEmpty();
+        assertThat(lookupsAt(WEST)).isEmpty();
+    }
+
+    @Test
+    void noBoardIsStoredWhileANodeMayBeRolledBack() {
+        String board = new BoardName("incident", "test").upload();
+
+        LookupChangeResult reply = new TwoHubs(new UnconfirmedRelease())
+                .call(EAST, (hub, now) -> hub.putLookup(board, "{}".getBytes(UTF_8), "test", 8_000, now));
+
+        assertThat(reply).isInstanceOf(LookupChangeResult.UpgradeUnconfirmed.class);
     }
 
     @Test

@@ -12,6 +12,8 @@ public enum Promise {
     SILENCE_IS_SHOWN,
     /** A quorum of the sites has each acknowledged change. In the end both hubs know an acknowledged query, and neither a deleted one. */
     QUERIES_ARE_KEPT,
+    /** In the end both hubs have the last version of a board that was acknowledged, or one that may have come after it. */
+    BOARDS_ARE_KEPT,
     /** While links have room, a plain listing is exact in open windows too. */
     LISTINGS_ARE_LIVE,
     /** The first reader of a query that nobody watched waits up to 2 s, and then gets all that the query promises. */
