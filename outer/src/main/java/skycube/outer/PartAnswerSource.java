@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.hub.model.MissingReason;
 import skycube.sql.Plan;
 
 /** Answers queries in the sites' dialect: a hub by asking the sites, and a site node from its own cube. */
@@ -23,4 +24,11 @@ public interface PartAnswerSource {
      */
     List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
             throws InterruptedException;
+
+    /** Whether more time would not change it. */
+    static boolean isSettled(Answer part) {
+        return part.exact()
+                && part.sites().stream().allMatch(Answer.Coverage::complete)
+                && !part.missingBecause().containsValue(MissingReason.TIMEOUT);
+    }
 }

@@ -20,7 +20,6 @@ import skycube.duckdb.DuckDbSessions;
 import skycube.duckdb.Quoting;
 import skycube.duckdb.ResultTable;
 import skycube.hub.model.Answer;
-import skycube.hub.model.MissingReason;
 import skycube.outer.cut.SemiJoinKeyFilter;
 import skycube.sql.Plan;
 import skycube.sql.RowLevelAccessFilter;
@@ -53,7 +52,7 @@ record QueryPartFetcher(
         SortedMap<Integer, Answer> answers = ask(plans, span, timeoutMillis / 2);
         LongSupplier leftMillis =
                 () -> Math.max(0, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began));
-        if (!answers.values().stream().allMatch(QueryPartFetcher::isSettled)) {
+        if (!answers.values().stream().allMatch(PartAnswerSource::isSettled)) {
             return source.answer(sql.plans(), span, leftMillis.getAsLong(), isAbandoned);
         }
         plans.clear();
@@ -62,13 +61,6 @@ record QueryPartFetcher(
         }
         answers.putAll(ask(plans, span, leftMillis.getAsLong()));
         return List.copyOf(answers.values());
-    }
-
-    /** Whether more time would not change it. */
-    private static boolean isSettled(Answer part) {
-        return part.exact()
-                && part.sites().stream().allMatch(Answer.Coverage::complete)
-                && !part.missingBecause().containsValue(MissingReason.TIMEOUT);
     }
 
     private SortedMap<Integer, Answer> ask(SortedMap<Integer, Plan> plans, Span span, long timeoutMillis)

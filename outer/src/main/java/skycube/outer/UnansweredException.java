@@ -12,8 +12,6 @@ public final class UnansweredException extends RuntimeException {
         EXPIRED,
         /** Asking again may help. */
         NOT_YET,
-        /** The node has as many questions under way as it takes. */
-        BUSY,
         /** The outer SQL fails on these rows, and will do so again. */
         FAILED
     }

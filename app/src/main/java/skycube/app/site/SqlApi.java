@@ -126,7 +126,7 @@ final class SqlApi {
             long deadline = SystemClock.elapsed() + timeoutMillis;
             barrier.await(span.end(), timeoutMillis);
             if (!places.awaitPlace(owner, deadline - SystemClock.elapsed(), isAbandoned)) {
-                throw new Problem(429, "this node is busy with other questions; try another");
+                throw new Problem(503, "this node is busy with other questions; try another");
             }
             try (var _ = expressionOwners.add(owner, plans)) {
                 List<SpanSnapshotReader> looks = lookAtOnePosition(plans, span, deadline);

@@ -221,7 +221,7 @@ final class AnswersScan implements WindowTable.Scan {
             if (!take(block) && keptBytes > SMALL_BYTES) {
                 if (keptBytes <= memory.maxBytes()) {
                     throw new UnansweredException(
-                            UnansweredException.Reason.BUSY,
+                            UnansweredException.Reason.NOT_YET,
                             "other questions hold this hub's memory for windows that are not final");
                 }
                 throw new DuckDbException(

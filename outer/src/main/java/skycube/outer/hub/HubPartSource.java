@@ -3,7 +3,6 @@ package skycube.outer.hub;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Span;
-import skycube.duckdb.SharedCapacity;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
 import skycube.outer.OneTimeQuestion;
@@ -17,24 +16,24 @@ public final class HubPartSource implements PartAnswerSource {
     private static final int MAX_QUESTIONS = 22;
 
     private final HubThreadCaller hub;
-    private final SharedCapacity places;
+    private final QuestionQueue queue;
     private final String owner;
     private final boolean waitsForMissing;
 
     public HubPartSource(HubThreadCaller hub) {
-        this(hub, new SharedCapacity(MAX_QUESTIONS), "", false);
+        this(hub, new QuestionQueue(MAX_QUESTIONS), "", false);
     }
 
-    private HubPartSource(HubThreadCaller hub, SharedCapacity places, String owner, boolean waitsForMissing) {
+    private HubPartSource(HubThreadCaller hub, QuestionQueue queue, String owner, boolean waitsForMissing) {
         this.hub = hub;
-        this.places = places;
+        this.queue = queue;
         this.owner = owner;
         this.waitsForMissing = waitsForMissing;
     }
 
     /** The same for the questions of one token's owner. See {@link OneTimeQuestion#waitsForMissing}. */
     public HubPartSource shareOf(String asker, boolean waitsForMissingSites) {
-        return new HubPartSource(hub, places, asker, waitsForMissingSites);
+        return new HubPartSource(hub, queue, asker, waitsForMissingSites);
     }
 
     @Override
@@ -43,22 +42,21 @@ public final class HubPartSource implements PartAnswerSource {
     }
 
     @Override
-    public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned) {
-        if (!places.tryTake(owner, 1)) {
-            throw new UnansweredException(
-                    UnansweredException.Reason.BUSY,
-                    "this hub has as many looks back under way as it takes; ask again, or ask the other hub");
-        }
-        try {
-            List<AnswerReply> parts = hub.await(
-                    timeoutMillis,
-                    (it, now) -> HubThreadCaller.all(plans.stream()
-                            .map(plan -> it.lookBack(
-                                    plan.sql(), span, owner, timeoutMillis, waitsForMissing, isAbandoned, now))
-                            .toList()));
-            return parts.stream().map(UnansweredException::require).toList();
-        } finally {
-            places.giveBack(owner, 1);
-        }
+    public List<Answer> answer(List<Plan> plans, Span span, long timeoutMillis, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        List<String> parts = plans.stream().map(Plan::sql).toList();
+        return queue.answer(
+                new QuestionQueue.Question(owner, parts, span, timeoutMillis, waitsForMissing),
+                isAbandoned,
+                (leftMillis, haveAllLeft) -> askSites(parts, span, leftMillis, haveAllLeft));
+    }
+
+    private List<Answer> askSites(List<String> parts, Span span, long timeoutMillis, BooleanSupplier isAbandoned) {
+        List<AnswerReply> replies = hub.await(
+                timeoutMillis,
+                (it, now) -> HubThreadCaller.all(parts.stream()
+                        .map(sql -> it.lookBack(sql, span, owner, timeoutMillis, waitsForMissing, isAbandoned, now))
+                        .toList()));
+        return replies.stream().map(UnansweredException::require).toList();
     }
 }
