@@ -16,6 +16,7 @@
 - [Queries that release 0.2 has cut](decisions/cuts-of-the-last-release.md)
 - [Questions as operators and their tools spell them](decisions/operators-spellings.md)
 - [Questions that were refused without need](decisions/more-questions.md)
+- [Questions wait their turn](decisions/questions-queue.md)
 - [SQL above the sites' dialect](decisions/outer-sql.md)
 - [The PostgreSQL port](decisions/postgres-port.md)
 - [Time in views](decisions/time-in-views.md)
