@@ -152,6 +152,24 @@ public sealed interface Column {
         }
     }
 
+    /** An integer that sites compute from a record's own, to total it. It is never a key, and no filter tests it. */
+    record Derived(FormulaEncoding encoding) implements Column {
+        @Override
+        public String name() {
+            return encoding.canonical();
+        }
+
+        @Override
+        public Type type() {
+            return Type.INTEGER;
+        }
+
+        @Override
+        public boolean canBeNull() {
+            return encoding.canBeNull();
+        }
+    }
+
     /** Where a record stands among those of all sites. These are keys of log lines, and order the lines that tie. */
     enum Arrival implements Column {
         /**

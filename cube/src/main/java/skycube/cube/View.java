@@ -97,7 +97,11 @@ public record View(
 
     /** The names of the fields that it reads, itself or through a level or an expression. */
     public Set<String> fieldNames() {
-        return Stream.concat(columns(), scalars().flatMap(scalar -> scalar.columns().stream()))
+        return Stream.of(
+                        columns(),
+                        scalars().flatMap(scalar -> scalar.columns().stream()),
+                        formulas().flatMap(Formula::columns))
+                .flatMap(some -> some)
                 .map(column -> column instanceof Column.Level level ? level.source() : column)
                 .filter(Column.Field.class::isInstance)
                 .map(Column::name)
@@ -129,6 +133,18 @@ public record View(
                 .filter(Column.Computed.class::isInstance)
                 .map(Column.Computed.class::cast)
                 .distinct();
+    }
+
+    /** The different formulas whose values it totals. */
+    public Stream<Formula> formulas() {
+        return columns()
+                .flatMap(column ->
+                        column instanceof Column.Derived(var encoding) ? encoding.formulas().stream() : Stream.empty())
+                .distinct();
+    }
+
+    public boolean hasFormulas() {
+        return formulas().findAny().isPresent();
     }
 
     /** All that a site needs DuckDB for. */

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.cube.View;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.DuckDbSessions;
@@ -151,7 +152,14 @@ public final class OneTimeSqlRunner {
     private QueryCutter.Result cut(OneTimeQuestion question, long to, BooleanSupplier isAbandoned)
             throws InterruptedException {
         try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, isAbandoned)) {
-            return QueryCutter.oneTime(session, schema, catalog, question.sql(), question.from(), to);
+            return QueryCutter.oneTime(
+                    session,
+                    schema,
+                    catalog,
+                    question.sql(),
+                    question.from(),
+                    to,
+                    views -> views.stream().noneMatch(View::hasFormulas) || source.takesFormulas());
         }
     }
 

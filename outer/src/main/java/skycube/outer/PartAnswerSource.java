@@ -12,6 +12,11 @@ public interface PartAnswerSource {
     /** Where a question without {@code to} ends: a multiple of 5 s. */
     long newestSealed();
 
+    /** Whether the sites that it asks can total a {@link skycube.cube.Formula}. */
+    default boolean takesFormulas() {
+        return true;
+    }
+
     /** A site that holds its seals back must not keep all questions in the past, so they end 15 s ago at the earliest. */
     static long endOfQuestion(long sealed, long time) {
         return Math.max(Span.sliceOf(Math.clamp(sealed, 0, time)), Span.sliceOf(time - 15_000 - 1) + Span.SLICE_MILLIS);

@@ -74,7 +74,7 @@ final class PartRows implements Iterator<List<?>> {
     private boolean canMerge(List<@Nullable Object> one, List<@Nullable Object> other) {
         for (int column = 0; column < merges.size(); column++) {
             OutputMergeRule merge = merges.get(column);
-            if (merge == OutputMergeRule.NONE
+            if (!merge.appliesToRows()
                     || (merge == OutputMergeRule.KEY && !Objects.equals(one.get(column), other.get(column)))) {
                 return false;
             }
@@ -90,7 +90,7 @@ final class PartRows implements Iterator<List<?>> {
             case SUM, NONZERO_ROWS -> sum(first, second);
             case MIN -> first.longValue() <= second.longValue() ? first : second;
             case MAX -> first.longValue() >= second.longValue() ? first : second;
-            case KEY, NONE -> first;
+            case KEY, NONE, OUTER_SUM, OUTER_MIN, OUTER_MAX -> first;
         };
     }
 

@@ -22,8 +22,10 @@ public final class SiteDialectCheck {
     public static Optional<Plan> planOf(Schema schema, String sql) {
         try {
             // Only the cutter may write expressions for the sites' own DuckDB, since it has checked them.
+            // Only it knows whether the sites can take formulas.
             return Optional.of(Plan.compile(schema, sql))
-                    .filter(plan -> plan.view().scalars().findAny().isEmpty());
+                    .filter(plan -> plan.view().scalars().findAny().isEmpty()
+                            && !plan.view().hasFormulas());
         } catch (SqlException e) {
             if (e.isOverLimit()) {
                 throw e;

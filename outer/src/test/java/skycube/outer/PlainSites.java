@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
+import skycube.cube.Formula;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.NullText;
 import skycube.cube.NumberedKeySet;
@@ -248,7 +249,26 @@ public final class PlainSites implements PartAnswerSource {
         return sorted.length == 0 ? 0 : sorted[(int) percentile.rank(sorted.length) - 1];
     }
 
+    private static long valueOf(Formula formula, Map<String, Object> record) {
+        return switch (formula) {
+            case Formula.Input(Column column) -> (Long) record.getOrDefault(column.name(), Formula.NULL);
+            case Formula.Whole(long value) -> value;
+            case Formula.Real(double value) -> Double.doubleToLongBits(value);
+            case Formula.Apply(var operator, var operands, var _) ->
+                operator.apply(
+                        operands.getFirst().isDouble(),
+                        valueOf(operands.getFirst(), record),
+                        valueOf(operands.getLast(), record));
+        };
+    }
+
     private static long integer(Map<String, Object> record, Column column) {
+        if (column instanceof Column.Derived(var encoding)) {
+            return encoding.encoder()
+                    .applyAsLong(
+                            valueOf(encoding.formulas().getFirst(), record),
+                            valueOf(encoding.formulas().getLast(), record));
+        }
         return column instanceof Column.Time time
                 ? time.stepOf((Long) record.get(time.isBooked() ? "ts" : "event_ts"))
                 : (Long) record.getOrDefault(column.name(), Column.NULL);

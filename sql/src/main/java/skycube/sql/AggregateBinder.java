@@ -19,7 +19,22 @@ record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, T
             throw call.at().refuse("only percentile_disc and percentile_cont take WITHIN GROUP");
         }
         Filter filter = filters.inNormalForm(call.filter());
-        TypedNumber result = switch (call.function()) {
+        TypedNumber result = FormulaAggregates.binds(call)
+                ? new FormulaAggregates(slots, filter)
+                        .bind(
+                                call,
+                                call.arguments().stream()
+                                        .map(new FormulaParser(names)::argument)
+                                        .toList())
+                : ofColumn(call, filter);
+        if (slots.size() > MAX_SLOTS) {
+            throw call.at().refuse("a query may need " + MAX_SLOTS + " different aggregates at most; split it");
+        }
+        return result;
+    }
+
+    private TypedNumber ofColumn(SyntaxNode.Call call, Filter filter) {
+        return switch (call.function()) {
             case "count" -> count(call, filter);
             case "sum" -> TypedNumber.sum(sum(call, filter));
             case "avg" -> TypedNumber.average(new Average(sum(call, filter)));
@@ -33,10 +48,6 @@ record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, T
                         .refuse("there is no function " + call.function()
                                 + "; use count, sum, min, max, avg, median, quantile_disc or quantile_cont");
         };
-        if (slots.size() > MAX_SLOTS) {
-            throw call.at().refuse("a query may need " + MAX_SLOTS + " different aggregates at most; split it");
-        }
-        return result;
     }
 
     private TypedNumber count(SyntaxNode.Call call, Filter filter) {
@@ -96,7 +107,7 @@ record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, T
     }
 
     /** An aggregate passes over nulls by itself, so a filter that says so would only cost a further count. */
-    private static Filter forValuesOf(Column column, Filter filter) {
+    static Filter forValuesOf(Column column, Filter filter) {
         List<Filter> terms = FilterNormalizer.conjuncts(filter);
         Filter implied = Filter.isNotNull(column);
         return terms.contains(implied)

@@ -35,6 +35,35 @@ sealed interface AggregateTerm extends NumericTerm {
         }
     }
 
+    /** How many records have a value. Its slot is that of all of them. */
+    record ValueCount(NonNullCount values) implements AggregateTerm {
+        @Override
+        public int slot() {
+            return values.records();
+        }
+
+        @Override
+        public String canonical() {
+            return "#" + values.records() + " - #" + values.nulls();
+        }
+
+        @Override
+        public Interval bound(GroupEvaluationCursor group, int depth) {
+            long low = values.fewest(group);
+            return group.register(depth).setTotals(low, values.most(group), low, false);
+        }
+
+        @Override
+        public boolean isSettled(GroupEvaluationCursor group) {
+            return values.isExact(group);
+        }
+
+        @Override
+        public Number exact(GroupEvaluationCursor group) {
+            return BigInteger.valueOf(values.fewest(group));
+        }
+    }
+
     record Sum(int slot, NonNullCount values) implements AggregateTerm {
         @Override
         public Interval bound(GroupEvaluationCursor group, int depth) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.Filter;
+import skycube.cube.Formula;
 import skycube.cube.OwnerShare;
 import skycube.cube.View;
 import skycube.cube.aggregate.LikeMatcher;
@@ -27,6 +28,9 @@ public final class ConditionBudget {
 
     /** For one token alone. Each different one takes a turn of a site's DuckDB at every cut, whatever its filter. */
     private static final int MAX_EXPRESSIONS = 4 * ConditionLimits.MAX_EXPRESSIONS;
+
+    /** For one token alone. A mean of a quotient takes 11, and each costs about as much as two tests. */
+    private static final int MAX_FORMULA_STEPS = 1_024;
 
     /** So few tests cost less than totalling the view does, which only the number of queries bounds. */
     static final int FREE_TESTS = 16;
@@ -88,19 +92,36 @@ public final class ConditionBudget {
     }
 
     /**
-     * Whether the sites can work out the expressions of those views too. If not, a hub must do it.
+     * Whether the sites can work out the expressions and formulas of those views too. If not, a hub must do it.
      *
      * @param ofOwner as for {@link #refusal}
      */
     public static boolean hasRoomForExpressions(Stream<View> present, Stream<View> ofOwner, List<View> wanted) {
-        Set<Column.Computed> all = expressionsOf(present);
-        Set<Column.Computed> own = expressionsOf(Stream.concat(ofOwner, wanted.stream()));
-        return !all.addAll(expressionsOf(wanted.stream()))
-                || OwnerShare.allows(own.size(), all.size(), MAX_EXPRESSIONS);
+        List<View> before = present.toList();
+        List<View> all = Stream.concat(before.stream(), wanted.stream()).toList();
+        List<View> own = Stream.concat(ofOwner, wanted.stream()).toList();
+        return (expressionsOf(all) == expressionsOf(before)
+                        || OwnerShare.allows(expressionsOf(own), expressionsOf(all), MAX_EXPRESSIONS))
+                && (formulaStepsOf(all) == formulaStepsOf(before)
+                        || OwnerShare.allows(formulaStepsOf(own), formulaStepsOf(all), MAX_FORMULA_STEPS));
     }
 
-    private static Set<Column.Computed> expressionsOf(Stream<View> views) {
-        return views.flatMap(View::computedColumns).collect(Collectors.toCollection(HashSet::new));
+    private static long expressionsOf(List<View> views) {
+        return views.stream().flatMap(View::computedColumns).distinct().count();
+    }
+
+    /** A site makes one pass over all its records for each term of a formula, and for each column that it derives. */
+    private static long formulaStepsOf(List<View> views) {
+        return views.stream()
+                        .flatMap(View::formulas)
+                        .distinct()
+                        .flatMap(Formula::nodes)
+                        .count()
+                + views.stream()
+                        .flatMap(View::columns)
+                        .filter(Column.Derived.class::isInstance)
+                        .distinct()
+                        .count();
     }
 
     private static boolean isCostly(ConditionLimits view) {

@@ -13,6 +13,7 @@ sealed interface NumericTerm
                 Average,
                 ContinuousPercentile,
                 Rounded,
+                Statistic,
                 ConditionalTerm,
                 ConditionalTerm.Null,
                 NullSkippingTerm,

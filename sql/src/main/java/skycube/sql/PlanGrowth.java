@@ -44,14 +44,14 @@ final class PlanGrowth {
 
     private static Growth of(NumericTerm term) {
         return switch (term) {
-            case AggregateTerm.Count _, AggregateTerm.Sum _ -> Growth.TOTAL;
+            case AggregateTerm.Count _, AggregateTerm.ValueCount _, AggregateTerm.Sum _ -> Growth.TOTAL;
             case AggregateTerm.Extreme extreme ->
                 extreme.fold() == Fold.MIN
                         ? Growth.STEADY.minimum()
                         : extreme.isTime() ? Growth.LATEST_TIME : Growth.STEADY.maximum();
             case AggregateTerm.Percentile percentile -> Growth.STEADY.percentile(percentile.fraction());
             case ContinuousPercentile percentile -> Growth.STEADY.percentile(percentile.fraction());
-            case Average _, NumericTerm.KeyValue _ -> Growth.STEADY;
+            case Average _, Statistic _, NumericTerm.KeyValue _ -> Growth.STEADY;
             case NumericTerm.Constant(Number value) -> Growth.of(value.doubleValue());
             case ConditionalTerm.Null _ -> Growth.NULL;
             case NumericTerm.Floating(NumericTerm whole, double divisor) ->

@@ -1,12 +1,15 @@
 package skycube.sql;
 
+import static skycube.cube.FormulaOperator.halfAwayFromZero;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.FormulaEncoding;
 
-/** A number rounded as DuckDB rounds it. Rounding keeps order, so rounding the ends of its bounds bounds the result. */
+/** A number rounded as DuckDB rounds it, or put through another rule that keeps order. So the rule's results at the ends of its bounds bound the result. */
 record Rounded(NumericTerm operand, Rule rule) implements NumericTerm {
     sealed interface Rule {
         /** From and to a BigInteger or a Double, as {@link NumericTerm#exact} has them. */
@@ -68,6 +71,30 @@ record Rounded(NumericTerm operand, Rule rule) implements NumericTerm {
         }
     }
 
+    /** Rounds an integer of any size to the nearest double. */
+    record ToDouble() implements Rule {
+        @Override
+        public Number apply(Number value) {
+            return value.doubleValue();
+        }
+    }
+
+    /** For a double that is never negative. */
+    record SquareRoot() implements Rule {
+        @Override
+        public Number apply(Number value) {
+            return Math.sqrt(value.doubleValue());
+        }
+    }
+
+    /** Gives the double whose ordinal is so much above that of 0. */
+    record FromOrdinal(FormulaEncoding.Ordinal ordinal) implements Rule {
+        @Override
+        public Number apply(Number steps) {
+            return ordinal.doubleAt(steps.longValue());
+        }
+    }
+
     @Override
     public Interval bound(GroupEvaluationCursor group, int depth) {
         Interval it = operand.bound(group, depth);
@@ -102,6 +129,9 @@ record Rounded(NumericTerm operand, Rule rule) implements NumericTerm {
             case ToSingle() -> "FLOAT";
             case ToInteger() -> "INTEGER";
             case ToDecimal(int places) -> "DECIMAL " + places;
+            case ToDouble() -> "NEAREST";
+            case SquareRoot() -> "SQRT";
+            case FromOrdinal _ -> "DOUBLE AT";
         };
         return name + "(" + operand.canonical() + ")";
     }
@@ -112,10 +142,5 @@ record Rounded(NumericTerm operand, Rule rule) implements NumericTerm {
 
     private static double powerOfTen(int exponent) {
         return BigDecimal.TEN.pow(exponent).doubleValue();
-    }
-
-    private static double halfAwayFromZero(double value) {
-        double even = Math.rint(value);
-        return Math.abs(value - even) == 0.5 ? value + Math.copySign(0.5, value) : even;
     }
 }

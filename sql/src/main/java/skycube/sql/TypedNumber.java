@@ -30,6 +30,10 @@ record TypedNumber(NumericTerm term, int scale, int top, int grain) implements E
         return new TypedNumber(term, 0, SUM_BITS, 0);
     }
 
+    static TypedNumber ofDouble(NumericTerm term, int top, int grain) {
+        return new TypedNumber(term, FLOATING, top, grain);
+    }
+
     static TypedNumber average(Average term) {
         return new TypedNumber(term, FLOATING, Long.SIZE, Long.SIZE + Double.PRECISION);
     }

@@ -54,6 +54,9 @@ public enum Feature {
     /** The catalog may hold boards: see {@link LookupPiece#isBoard}. */
     BOARDS(10),
 
+    /** A part may total a {@link skycube.cube.Formula}, which the last release cannot compile. */
+    FORMULAS(10),
+
     /** A hub may put a {@link Bundle} into the catalog. */
     BUNDLES(10);
 

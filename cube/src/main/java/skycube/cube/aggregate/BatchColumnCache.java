@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Map;
 import skycube.cube.Batch;
 import skycube.cube.Column;
+import skycube.cube.Formula;
 import skycube.cube.PositionedBatch;
 
 /** The columns of the batch at hand. Each is worked out when the first view needs it, and then shared by all. */
 final class BatchColumnCache {
     private final Map<Column, TextColumn> texts = new HashMap<>();
     private final Map<Column, IntegerColumn> integers = new HashMap<>();
+    private final Map<Formula, FormulaValues> formulas = new HashMap<>();
     private Batch batch = new Batch(0, new long[0], List.of());
     private List<PositionedBatch> parts = List.of();
     private long turn;
@@ -43,6 +45,10 @@ final class BatchColumnCache {
         return integers.computeIfAbsent(column, _ -> new IntegerColumn(this, column));
     }
 
+    FormulaValues formula(Formula formula) {
+        return formulas.computeIfAbsent(formula, _ -> new FormulaValues(this, formula));
+    }
+
     DictionaryColumn coded(Column column) {
         return column.type() == Column.Type.TEXT ? text(column) : integer(column);
     }
@@ -52,7 +58,7 @@ final class BatchColumnCache {
         return switch (column) {
             case Column.Field field -> field;
             case Column.Level level -> level.source();
-            case Column.Time _, Column.Arrival _, Column.SortKey _, Column.Computed _ ->
+            case Column.Time _, Column.Arrival _, Column.SortKey _, Column.Computed _, Column.Derived _ ->
                 throw new IllegalArgumentException(column.name() + " comes from no field");
             case Column.Location _ -> throw new IllegalArgumentException(column.name() + " must be bound first");
         };

@@ -3,8 +3,10 @@ package skycube.cube.aggregate;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import skycube.cube.Batch;
 import skycube.cube.Column;
+import skycube.cube.FormulaEncoding;
 import skycube.cube.GroupKeyBuilder;
 import skycube.cube.PositionedBatch;
 
@@ -68,8 +70,18 @@ final class IntegerColumn extends DictionaryColumn {
                 }
             }
             case Column.Arrival arrival -> number(arrival);
+            case Column.Derived(FormulaEncoding encoding) -> encode(encoding, batch.size());
             case Column.Field _, Column.Location _, Column.SortKey _, Column.Computed _ ->
                 throw new IllegalStateException(column + " is not computed");
+        }
+    }
+
+    private void encode(FormulaEncoding encoding, int size) {
+        long[] first = columns.formula(encoding.formulas().getFirst()).values();
+        long[] last = columns.formula(encoding.formulas().getLast()).values();
+        LongBinaryOperator encoder = encoding.encoder();
+        for (int record = 0; record < size; record++) {
+            computed[record] = encoder.applyAsLong(first[record], last[record]);
         }
     }
 

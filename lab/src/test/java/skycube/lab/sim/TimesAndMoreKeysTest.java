@@ -3,14 +3,20 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.judge.QueryModel.Order.ASC;
 import static skycube.lab.sim.judge.QueryModel.Order.DESC;
+import static skycube.lab.sim.judge.SelectedValue.CORRELATION;
 import static skycube.lab.sim.judge.SelectedValue.ERROR_RATE;
 import static skycube.lab.sim.judge.SelectedValue.HITS;
+import static skycube.lab.sim.judge.SelectedValue.LEAST_SLACK;
+import static skycube.lab.sim.judge.SelectedValue.MEAN_SPEED;
 import static skycube.lab.sim.judge.SelectedValue.MEDIAN;
 import static skycube.lab.sim.judge.SelectedValue.NEWEST;
 import static skycube.lab.sim.judge.SelectedValue.OLDEST_EVENT;
 import static skycube.lab.sim.judge.SelectedValue.P99;
 import static skycube.lab.sim.judge.SelectedValue.SMOOTH_P95_ERROR_BYTES;
+import static skycube.lab.sim.judge.SelectedValue.SPREAD;
+import static skycube.lab.sim.judge.SelectedValue.TOP_SPEED;
 import static skycube.lab.sim.judge.SelectedValue.TOTAL_BYTES;
+import static skycube.lab.sim.judge.SelectedValue.TOTAL_SLACK;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -20,7 +26,7 @@ import skycube.lab.sim.judge.Where;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.testing.Slow;
 
-/** The traffic and faults of the usual seeds, under queries with times, many keys and continuous percentiles. */
+/** The traffic and faults of the usual seeds, under queries with times, many keys, continuous percentiles and formulas. */
 class TimesAndMoreKeysTest {
     private static final long FROM = VirtualTimeScheduler.EPOCH + 22_222;
     private static final long UNTIL = VirtualTimeScheduler.EPOCH + 70_000;
@@ -43,12 +49,31 @@ class TimesAndMoreKeysTest {
             QueryModel.by("domain", SMOOTH_P95_ERROR_BYTES).havingAtLeast(9_000),
             QueryModel.by("site domain path status bytes latency_us ts", HITS).first(10, DESC));
 
+    private static final List<QueryModel> OF_FORMULAS = List.of(
+            QueryModel.by("region", MEAN_SPEED, SPREAD, CORRELATION, TOP_SPEED),
+            QueryModel.by("domain", SPREAD, TOTAL_SLACK, LEAST_SLACK),
+            QueryModel.by("domain", MEAN_SPEED, HITS).first(3, DESC),
+            QueryModel.by("path", TOP_SPEED).first(1, DESC),
+            QueryModel.by("domain", LEAST_SLACK).first(3, ASC),
+            QueryModel.by("domain", SPREAD).havingAtLeast(3_000),
+            QueryModel.by("domain site", CORRELATION, TOTAL_SLACK).first(10, DESC));
+
     @Test
     @Slow
     void everyPromiseHoldsThroughRandomFaults() {
-        List<Outcome> outcomes = LongStream.rangeClosed(1, Integer.getInteger("seeds", 44))
+        checkThroughRandomFaults(QUESTIONS, 44);
+    }
+
+    @Test
+    @Slow
+    void everyPromiseHoldsForTotalsOfFormulasThroughRandomFaults() {
+        checkThroughRandomFaults(OF_FORMULAS, 21);
+    }
+
+    private static void checkThroughRandomFaults(List<QueryModel> questions, int seeds) {
+        List<Outcome> outcomes = LongStream.rangeClosed(1, Integer.getInteger("seeds", seeds))
                 .parallel()
-                .mapToObj(seed -> Simulation.run(withOtherQueries(Scenario.of(seed))))
+                .mapToObj(seed -> Simulation.run(withOtherQueries(Scenario.of(seed), questions)))
                 .toList();
 
         assertThat(outcomes.stream().flatMap(outcome -> outcome.report().stream()))
@@ -56,9 +81,9 @@ class TimesAndMoreKeysTest {
         assertThat(outcomes.stream().mapToLong(Outcome::degradedAnswers).sum()).isGreaterThan(500);
     }
 
-    private static Scenario withOtherQueries(Scenario usual) {
-        QueryModel question = QUESTIONS.get((int) (usual.seed() % QUESTIONS.size()));
-        QueryModel other = QUESTIONS.get((int) (usual.seed() / 2 % QUESTIONS.size()));
+    private static Scenario withOtherQueries(Scenario usual, List<QueryModel> questions) {
+        QueryModel question = questions.get((int) (usual.seed() % questions.size()));
+        QueryModel other = questions.get((int) (usual.seed() / 2 % questions.size()));
         return new Scenario(
                 usual.seed(),
                 usual.sites(),
@@ -67,7 +92,7 @@ class TimesAndMoreKeysTest {
                 List.of(
                         Tampering.replace(usual.queries().getFirst(), QueryModel.class, question),
                         StandingQuery.of(other, 30).asBounded()),
-                usual.lookBacks().isEmpty() ? List.of() : QUESTIONS,
+                usual.lookBacks().isEmpty() ? List.of() : questions,
                 usual.faults());
     }
 }

@@ -70,7 +70,8 @@ record AggregateBounds(
             case SUM, NONZERO_ROWS -> ofSum(value, value, total.isCount(), high);
             case MAX -> new Ends(value, high, wasSent, isNumber, true);
             case MIN -> new Ends(low, value, wasSent, isNumber, true);
-            case KEY, NONE -> new Ends(low, high, isPositive(low), isNumber, true);
+            case KEY, NONE, OUTER_SUM, OUTER_MIN, OUTER_MAX ->
+                new Ends(low, high, isPositive(low), isNumber, total.isNeverNegative());
         };
     }
 

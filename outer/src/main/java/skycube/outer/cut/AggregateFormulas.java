@@ -54,7 +54,23 @@ final class AggregateFormulas {
                 .flatMap(filter -> childrenOf(call).isEmpty()
                         ? Optional.of(SiteAggregate.count(filter).node())
                                 .filter(_ -> functionOf(call).matches("count(_star)?"))
-                        : withArguments(call, filter));
+                        : withArguments(call, filter).or(() -> byFormulas(call, filter)));
+    }
+
+    private Optional<JsonNode> byFormulas(JsonNode call, RecordPredicate filter) {
+        return Optional.of(call)
+                .filter(_ -> read.abilities() == SiteAbilities.FORMULAS)
+                .flatMap(_ -> FormulaAggregate.of(call, filter, read, predicates))
+                .filter(bound -> !mustMerge || bound.function().canBeMerged())
+                .flatMap(bound -> read.typeOf(call).map(type -> as(type, bound.overTotals(syntax))));
+    }
+
+    private JsonNode as(String type, JsonNode formula) {
+        return SiteAggregate.of(formula)
+                        .filter(total -> total.type().equals(type))
+                        .isPresent()
+                ? formula
+                : syntax.cast(formula, type);
     }
 
     /**
@@ -115,11 +131,7 @@ final class AggregateFormulas {
                                 mustMerge ? Optional.<JsonNode>empty() : percentiles(call, filter);
                             default -> Optional.<JsonNode>empty();
                         })
-                        .map(formula -> SiteAggregate.of(formula)
-                                        .filter(total -> total.type().equals(type))
-                                        .isPresent()
-                                ? formula
-                                : syntax.cast(formula, type)));
+                        .map(formula -> as(type, formula)));
     }
 
     private JsonNode asNumber(JsonNode value) {

@@ -126,8 +126,8 @@ final class GroupTable {
     /** The total of a group's rows. One that cannot be merged belongs to an aligned part, where each group has one row. */
     JsonNode merged(SiteAggregate total) {
         JsonNode column = total(total);
-        if (!total.merge().addsUp()) {
-            return syntax.template(total.merge() == OutputMergeRule.MAX ? "max(_0)" : "min(_0)", column);
+        if (!total.merge().aggregate().equals("sum")) {
+            return syntax.template(total.merge().aggregate() + "(_0)", column);
         }
         return total.isCount() ? syntax.template("CAST(coalesce(_0, 0) AS BIGINT)", sumOnce(column)) : sumOnce(column);
     }

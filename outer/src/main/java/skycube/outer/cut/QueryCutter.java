@@ -78,7 +78,7 @@ public final class QueryCutter {
     private final Map<JsonNode, JsonNode> otherQueries = new HashMap<>();
 
     private SiteQueryCollector parts;
-    private boolean sitesCompute;
+    private SiteAbilities abilities = SiteAbilities.NONE;
 
     private QueryCutter(
             DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
@@ -96,7 +96,7 @@ public final class QueryCutter {
     }
 
     /**
-     * @param hasRoom whether the sites can work out the expressions of those views. If not, the hub does
+     * @param hasRoom whether the sites can work out the expressions and formulas of those views. If not, the hub does
      * @throws SqlException if it is refused
      */
     public static Result standing(
@@ -104,10 +104,16 @@ public final class QueryCutter {
         return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
     }
 
-    /** @throws SqlException if it is refused */
+    /** As {@link #standing}. */
     public static Result oneTime(
-            DuckDbSession session, Schema schema, TableCatalog catalog, String sql, OptionalLong from, long to) {
-        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, _ -> true);
+            DuckDbSession session,
+            Schema schema,
+            TableCatalog catalog,
+            String sql,
+            OptionalLong from,
+            long to,
+            Predicate<List<View>> hasRoom) {
+        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, hasRoom);
     }
 
     /** @param sql a query that can be cut. Its {@code now()} stands for that time */
@@ -142,7 +148,11 @@ public final class QueryCutter {
             String text = SystemSchema.respelled(syntax, sql);
             JsonNode query = prepare(text);
             List<String> names = describe(text);
-            CutQuery cut = cutForSitesToCompute(query, names, hasRoom).orElseGet(() -> cutWhole(query, names, false));
+            CutQuery cut = cutForSitesToCompute(query, names, SiteAbilities.FORMULAS, hasRoom)
+                    .or(() -> parts.hasFormulas()
+                            ? cutForSitesToCompute(query, names, SiteAbilities.EXPRESSIONS, hasRoom)
+                            : Optional.empty())
+                    .orElseGet(() -> cutWhole(query, names, SiteAbilities.NONE));
             return new Result(
                     cut,
                     normalizer.tables().entrySet().stream()
@@ -200,13 +210,14 @@ public final class QueryCutter {
         }
     }
 
-    /** It is empty if that gives the sites more expressions than they take. */
-    private Optional<CutQuery> cutForSitesToCompute(JsonNode query, List<String> names, Predicate<List<View>> hasRoom) {
+    /** It is empty if that gives the sites more expressions or formulas than they take. */
+    private Optional<CutQuery> cutForSitesToCompute(
+            JsonNode query, List<String> names, SiteAbilities ofSites, Predicate<List<View>> hasRoom) {
         try {
-            CutQuery cut = cutWhole(query, names, true);
+            CutQuery cut = cutWhole(query, names, ofSites);
             List<View> views = cut.parts().stream()
                     .map(part -> Plan.compile(columns.schema(), part).view())
-                    .filter(view -> view.computedColumns().findAny().isPresent())
+                    .filter(view -> view.computedColumns().findAny().isPresent() || view.hasFormulas())
                     .toList();
             return Optional.of(cut).filter(_ -> views.isEmpty() || hasRoom.test(views));
         } catch (SqlException e) {
@@ -214,12 +225,17 @@ public final class QueryCutter {
                 throw e;
             }
             return Optional.empty();
+        } catch (UnsupportedQueryException refusal) {
+            if (!parts.hasFormulas()) {
+                throw refusal;
+            }
+            return Optional.empty();
         }
     }
 
     /** If the parts that only save bytes leave too few for the later reads, it does without them. */
-    private CutQuery cutWhole(JsonNode query, List<String> names, boolean withSiteExpressions) {
-        sitesCompute = withSiteExpressions;
+    private CutQuery cutWhole(JsonNode query, List<String> names, SiteAbilities ofSites) {
+        abilities = ofSites;
         try {
             return cutInto(new SiteQueryCollector(columns.schema(), false), query, names);
         } catch (UnsupportedQueryException refusal) {
@@ -235,7 +251,7 @@ public final class QueryCutter {
 
         selections.clear();
         otherQueries.clear();
-        if (!sitesCompute) {
+        if (abilities == SiteAbilities.NONE) {
             parts.warn("the sites have no room for this query's expressions, so their arguments cross as further keys");
         }
         OuterSqlFragment whole = cutQuery(query, Optional.of(names));
@@ -365,7 +381,7 @@ public final class QueryCutter {
                 columns,
                 new LookupFilters(syntax, columns, this::loadLookups).applyTo(selection.records()),
                 span,
-                sitesCompute && selection.aggregates());
+                selection.aggregates() ? abilities : SiteAbilities.NONE);
         new FailingConstantCheck(read.of(selection.records())).check(selection);
         if (isStanding) {
             StandingQueryCheck.check(selection);

@@ -123,6 +123,6 @@ record RecordConditionsFinder(DuckDbSyntaxService syntax, RecordColumns columns,
     }
 
     private RecordsRead readOf(Selection selection) {
-        return new RecordsRead(syntax, columns, selection.records(), ANY_TIME, false);
+        return new RecordsRead(syntax, columns, selection.records(), ANY_TIME, SiteAbilities.NONE);
     }
 }

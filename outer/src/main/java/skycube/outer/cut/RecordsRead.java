@@ -22,16 +22,20 @@ import skycube.outer.tree.DuckDbSyntaxService;
  * One read of the records, and what DuckDB can tell of the expressions over it.
  *
  * @param span the booked times that are asked about, as far as they are known
- * @param sitesCompute whether an aggregation may have {@link SiteExpression}s
+ * @param abilities what an aggregation may ask of the sites
  */
 record RecordsRead(
         DuckDbSyntaxService syntax,
         RecordColumns columns,
         Records records,
         RecordPredicate.Times span,
-        boolean sitesCompute) {
+        SiteAbilities abilities) {
+    boolean sitesCompute() {
+        return abilities != SiteAbilities.NONE;
+    }
+
     RecordsRead of(Records other) {
-        return new RecordsRead(syntax, columns, other, span, sitesCompute);
+        return new RecordsRead(syntax, columns, other, span, abilities);
     }
 
     Optional<Column> columnOf(JsonNode node) {

@@ -12,7 +12,11 @@ import skycube.cube.Column;
  *
  * @param type DuckDB's
  */
-record SiteAggregate(String sql, OutputMergeRule merge, String type) {
+record SiteAggregate(String sql, OutputMergeRule merge, String type, boolean isNeverNegative) {
+    SiteAggregate(String sql, OutputMergeRule merge, String type) {
+        this(sql, merge, type, true);
+    }
+
     static SiteAggregate count(RecordPredicate test) {
         return new SiteAggregate("count(*)" + test.asFilter(), OutputMergeRule.SUM, "BIGINT");
     }
@@ -40,7 +44,8 @@ record SiteAggregate(String sql, OutputMergeRule merge, String type) {
                 ? Optional.of(new SiteAggregate(
                         node.get("sql").asText(),
                         OutputMergeRule.valueOf(node.get("merge").asText()),
-                        node.get("of").asText()))
+                        node.get("of").asText(),
+                        node.get("is_never_negative").asBoolean()))
                 : Optional.empty();
     }
 
@@ -56,6 +61,7 @@ record SiteAggregate(String sql, OutputMergeRule merge, String type) {
                 .put("alias", "")
                 .put("sql", sql)
                 .put("merge", merge.name())
-                .put("of", type);
+                .put("of", type)
+                .put("is_never_negative", isNeverNegative);
     }
 }

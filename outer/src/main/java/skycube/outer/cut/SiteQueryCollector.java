@@ -23,6 +23,7 @@ final class SiteQueryCollector {
     private final List<Entry> entries = new ArrayList<>();
     private final Set<String> warnings = new LinkedHashSet<>();
     private RecordPredicate.Times times = RecordPredicate.Times.NONE;
+    private boolean hasFormulas;
 
     /** @param isSparing whether each read gets one part only */
     SiteQueryCollector(Schema schema, boolean isSparing) {
@@ -48,6 +49,7 @@ final class SiteQueryCollector {
             Optional<SemiJoinKeyFilter> keys,
             JsonNode place) {
         String sql = part.sql(outputs);
+        hasFormulas |= FormulaAggregate.mayBeIn(sql);
         try {
             List<String> ofPlan = CostWarnings.of(Plan.compile(schema, sql));
             warnings.addAll(
@@ -88,6 +90,11 @@ final class SiteQueryCollector {
     /** How many parts the next read may take to save bytes. The rest are kept for reads that need one. */
     int spare() {
         return isSparing ? 1 : Math.max(1, MAX_PARTS / 2 - entries.size());
+    }
+
+    /** Whether any part, even one that was refused, may have had formulas. They take several totals each, so the query may do without them. */
+    boolean hasFormulas() {
+        return hasFormulas;
     }
 
     boolean hasTooManyParts() {

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import skycube.wire.Feature;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Span;
@@ -39,6 +40,11 @@ public final class HubPartSource implements PartAnswerSource {
     @Override
     public long newestSealed() {
         return hub.ask((it, now) -> PartAnswerSource.endOfQuestion(it.sealedByReachableSites(now), it.time(now)));
+    }
+
+    @Override
+    public boolean takesFormulas() {
+        return hub.ask((it, _) -> Feature.FORMULAS.isOnIn(it.fleet()));
     }
 
     @Override

@@ -34,6 +34,7 @@ import skycube.outer.cut.TableName;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
+import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -262,6 +263,9 @@ public final class StandingAnswerService {
     }
 
     private boolean haveSitesRoom(String owner, List<View> wanted) {
+        if (wanted.stream().anyMatch(View::hasFormulas) && !hub.ask((it, _) -> Feature.FORMULAS.isOnIn(it.fleet()))) {
+            return false;
+        }
         List<View> all = hub.ask((it, _) -> it.standingViews(_ -> true));
         List<View> own = hub.ask((it, _) -> it.standingViews(owner::equals));
         return ConditionBudget.hasRoomForExpressions(all.stream(), own.stream(), wanted);

@@ -6,6 +6,8 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -36,7 +38,42 @@ public enum SelectedValue {
             "quantile_cont(bytes, 0.95) FILTER (WHERE status >= 500)",
             hits -> interpolated(0.95, errors(hits).mapToLong(LoggedRequest::bytes))),
     NEWEST("max(ts)", hits -> percentile(100, hits.stream().mapToLong(LoggedRequest::booked))),
-    OLDEST_EVENT("min(event_ts)", hits -> percentile(0, hits.stream().mapToLong(LoggedRequest::time)));
+    OLDEST_EVENT("min(event_ts)", hits -> percentile(0, hits.stream().mapToLong(LoggedRequest::time))),
+    MEAN_SPEED(
+            "sum(%s) / count(%1$s)".formatted(Speeds.SQL),
+            hits -> Speeds.sum(hits) / Speeds.of(hits).count()),
+    TOP_SPEED("max(%s)".formatted(Speeds.SQL), hits -> Speeds.of(hits).max().orElse(Double.NaN)),
+    LEAST_SLACK(
+            "min(per_record(subtract(latency_us, bytes)))",
+            hits -> hits.stream()
+                    .mapToDouble(hit -> hit.latency() - hit.bytes())
+                    .min()
+                    .orElse(Double.NaN)),
+    TOTAL_SLACK(
+            "sum(per_record(subtract(latency_us, bytes)))",
+            hits -> sum(hits.stream().mapToLong(hit -> hit.latency() - hit.bytes()))),
+    SPREAD(
+            "stddev_samp(latency_us)",
+            hits -> Math.sqrt(coMoment(hits, LoggedRequest::latency, LoggedRequest::latency)
+                    / (hits.size() * (hits.size() - 1.0)))),
+    CORRELATION("corr(bytes, latency_us)", SelectedValue::correlation);
+
+    /** Bytes for each microsecond of latency beyond a whole millisecond. The divisor is sometimes 0, and the speed then null. */
+    private static final class Speeds {
+        static final String SQL = "per_record(divide(to_double(bytes), to_double(remainder(latency_us, 1000))))";
+
+        static DoubleStream of(List<LoggedRequest> hits) {
+            return hits.stream()
+                    .mapToDouble(hit -> (double) hit.bytes() / (hit.latency() % 1_000))
+                    .filter(Double::isFinite);
+        }
+
+        static double sum(List<LoggedRequest> hits) {
+            return of(hits).mapToObj(BigDecimal::new)
+                    .reduce(BigDecimal.ZERO, BigDecimal::add)
+                    .doubleValue();
+        }
+    }
 
     /** What the usual seeds draw from. One more would give each of them other queries, and lose the bugs that they pin. */
     public static final List<SelectedValue> USUAL = List.of(values()).subList(0, MEDIAN.ordinal());
@@ -80,6 +117,31 @@ public enum SelectedValue {
 
     private static double sum(LongStream values) {
         return values.asDoubleStream().reduce(Double::sum).orElse(Double.NaN);
+    }
+
+    /** The covariance times the square of the count, rounded only at the end. */
+    private static double coMoment(
+            List<LoggedRequest> hits, ToLongFunction<LoggedRequest> x, ToLongFunction<LoggedRequest> y) {
+        BigInteger ofX = BigInteger.ZERO;
+        BigInteger ofY = BigInteger.ZERO;
+        BigInteger ofProducts = BigInteger.ZERO;
+        for (LoggedRequest hit : hits) {
+            BigInteger one = BigInteger.valueOf(x.applyAsLong(hit));
+            BigInteger other = BigInteger.valueOf(y.applyAsLong(hit));
+            ofX = ofX.add(one);
+            ofY = ofY.add(other);
+            ofProducts = ofProducts.add(one.multiply(other));
+        }
+        return ofProducts
+                .multiply(BigInteger.valueOf(hits.size()))
+                .subtract(ofX.multiply(ofY))
+                .doubleValue();
+    }
+
+    private static double correlation(List<LoggedRequest> hits) {
+        double spreads = Math.sqrt(coMoment(hits, LoggedRequest::bytes, LoggedRequest::bytes))
+                * Math.sqrt(coMoment(hits, LoggedRequest::latency, LoggedRequest::latency));
+        return Math.clamp(coMoment(hits, LoggedRequest::bytes, LoggedRequest::latency) / spreads, -1.0, 1.0);
     }
 
     /** As in DuckDB, the quotient is rounded to 64 bits and then to a double. */
