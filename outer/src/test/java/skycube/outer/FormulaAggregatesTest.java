@@ -89,6 +89,33 @@ class FormulaAggregatesTest {
         new Oracle(300, 1).check(sql, sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "arg_max(path, bytes)",
+                "min_by(upper(path), bytes) FILTER (WHERE status = 20 AND bytes > 9999)",
+                "arg_max(domain, bytes / (latency_us + 1)), count(*), max(bytes)",
+                "arg_max(path, bytes) FILTER (WHERE bytes IS NULL)",
+                "mode(domain), mode(path) FILTER (WHERE path <> '/' AND domain = 'a.com')",
+                "max(path), min(path), max(domain), min(parent_domain), max(domain) FILTER (WHERE domain < 'b')"
+            })
+    @Slow
+    void anAggregateThatPicksOneValueOfAllRecordsIsATopListOfOneRow(String values) throws Exception {
+        String sql = "SELECT " + values + " FROM requests WHERE status <> 204";
+
+        assertThat(Oracle.standingCut(sql).parts())
+                .allMatch(part -> part.endsWith(" LIMIT 1") || !part.contains(" GROUP BY "));
+        new Oracle(600, 1).check(sql, sql);
+        Oracle.withNulls(600, 2).check(sql, sql);
+        new Oracle(0, 1).check(sql, sql);
+    }
+
+    @Test
+    void aPickedValueThatCannotBeASubqueryStillHasItsAnswer() throws Exception {
+        String sql = "SELECT list_transform([1], lambda n: arg_max(path, bytes) || n)[1] FROM requests";
+        new Oracle(100, 1).check(sql, sql);
+    }
+
     @Test
     void aVarianceOfLargeValuesThatHardlyDifferLosesNoDigit() throws Exception {
         var oracle = new Oracle(3, 1);

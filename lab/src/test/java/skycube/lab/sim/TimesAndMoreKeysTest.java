@@ -51,7 +51,12 @@ class TimesAndMoreKeysTest {
 
     private static final List<QueryModel> OF_FORMULAS = List.of(
             QueryModel.by("region", MEAN_SPEED, SPREAD, CORRELATION, TOP_SPEED),
-            QueryModel.by("domain", SPREAD, TOTAL_SLACK, LEAST_SLACK),
+            QueryModel.by("domain", SPREAD, TOTAL_SLACK, LEAST_SLACK, MEAN_SPEED),
+            QueryModel.by("domain", HITS, SPREAD, MEAN_SPEED, TOP_SPEED, TOTAL_SLACK)
+                    .first(10, DESC),
+            QueryModel.by("path domain", TOTAL_BYTES, CORRELATION, LEAST_SLACK).first(3, DESC),
+            QueryModel.by("domain", HITS, SPREAD, TOTAL_SLACK).havingAtLeast(5),
+            QueryModel.by("domain", P99, SPREAD, MEAN_SPEED),
             QueryModel.by("domain", MEAN_SPEED, HITS).first(3, DESC),
             QueryModel.by("path", TOP_SPEED).first(1, DESC),
             QueryModel.by("domain", LEAST_SLACK).first(3, ASC),
@@ -67,7 +72,7 @@ class TimesAndMoreKeysTest {
     @Test
     @Slow
     void everyPromiseHoldsForTotalsOfFormulasThroughRandomFaults() {
-        checkThroughRandomFaults(OF_FORMULAS, 21);
+        checkThroughRandomFaults(OF_FORMULAS, 22);
     }
 
     private static void checkThroughRandomFaults(List<QueryModel> questions, int seeds) {

@@ -114,7 +114,7 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
     JsonNode overTotals(DuckDbSyntaxService syntax) {
         Formula pairedX = x.whereDefined(y);
         Formula pairedY = y.whereDefined(x);
-        JsonNode count = total("count", OutputMergeRule.SUM, "BIGINT", pairedY);
+        JsonNode count = total("count", OutputMergeRule.SUM, "BIGINT", filter, pairedY);
         JsonNode slope = syntax.template("_0 / _1", statistic("covar_pop", y, x), statistic("var_pop", pairedX));
         String orNan = "CASE WHEN _0 > 0 THEN coalesce(_1, CAST('nan' AS DOUBLE)) END";
         return switch (function) {
@@ -122,8 +122,7 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
             case sum -> sum(y);
             case avg, regr_avgy -> syntax.template("_0 / _1", sum(pairedY), count);
             case regr_avgx -> syntax.template("_0 / _1", sum(pairedX), count);
-            case min -> total("min", OutputMergeRule.OUTER_MIN, y.isDouble() ? "DOUBLE" : "BIGINT", y);
-            case max -> total("max", OutputMergeRule.OUTER_MAX, y.isDouble() ? "DOUBLE" : "BIGINT", y);
+            case min, max -> extreme(y, function == Function.max, filter);
             case var_pop, var_samp, stddev_pop, stddev_samp -> statistic(function.name(), y);
             case sem -> syntax.template("_0 / sqrt(_1)", statistic("stddev_pop", y), count);
             case covar_pop, covar_samp -> statistic(function.name(), y, x);
@@ -142,15 +141,25 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
         };
     }
 
+    static JsonNode extreme(Formula value, boolean isGreatest, RecordPredicate filter) {
+        return total(
+                isGreatest ? "max" : "min",
+                isGreatest ? OutputMergeRule.OUTER_MAX : OutputMergeRule.OUTER_MIN,
+                value.isDouble() ? "DOUBLE" : "BIGINT",
+                filter,
+                value);
+    }
+
     private JsonNode sum(Formula value) {
-        return total("sum", OutputMergeRule.OUTER_SUM, value.isDouble() ? "DOUBLE" : "HUGEINT", value);
+        return total("sum", OutputMergeRule.OUTER_SUM, value.isDouble() ? "DOUBLE" : "HUGEINT", filter, value);
     }
 
     private JsonNode statistic(String name, Formula... values) {
-        return total(name, OutputMergeRule.NONE, "DOUBLE", values);
+        return total(name, OutputMergeRule.NONE, "DOUBLE", filter, values);
     }
 
-    private JsonNode total(String name, OutputMergeRule merge, String type, Formula... values) {
+    private static JsonNode total(
+            String name, OutputMergeRule merge, String type, RecordPredicate filter, Formula... values) {
         if (name.equals("count") && values[0] instanceof Formula.Input(var column)) {
             return SiteAggregate.count(filter.and(RecordPredicate.hasValues(List.of(column))))
                     .node();

@@ -29,7 +29,9 @@ import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.OuterSqlFragment.ColumnBounds;
 import skycube.outer.cut.RecordsRelation.Records;
 import skycube.outer.cut.RecordsRelation.Selection;
+import skycube.outer.tree.Builtins;
 import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.UnsupportedQueryException;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
@@ -78,7 +80,7 @@ public final class QueryCutter {
     private final Map<JsonNode, JsonNode> otherQueries = new HashMap<>();
 
     private SiteQueryCollector parts;
-    private SiteAbilities abilities = SiteAbilities.NONE;
+    private SiteAbilities abilities = SiteAbilities.FORMULAS;
 
     private QueryCutter(
             DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
@@ -102,6 +104,13 @@ public final class QueryCutter {
     public static Result standing(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, Predicate<List<View>> hasRoom) {
         return new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty()).cut(sql, hasRoom);
+    }
+
+    /** The cut of a standing query without what release 0.4 brought, to compare an older stored one with. */
+    public static CutQuery withoutFormulas(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
+        cutter.abilities = SiteAbilities.EXPRESSIONS;
+        return cutter.cut(sql, _ -> true).cut();
     }
 
     /** As {@link #standing}. */
@@ -148,8 +157,8 @@ public final class QueryCutter {
             String text = SystemSchema.respelled(syntax, sql);
             JsonNode query = prepare(text);
             List<String> names = describe(text);
-            CutQuery cut = cutForSitesToCompute(query, names, SiteAbilities.FORMULAS, hasRoom)
-                    .or(() -> parts.hasFormulas()
+            CutQuery cut = cutForSitesToCompute(query, names, abilities, hasRoom)
+                    .or(() -> parts.hasShortcuts()
                             ? cutForSitesToCompute(query, names, SiteAbilities.EXPRESSIONS, hasRoom)
                             : Optional.empty())
                     .orElseGet(() -> cutWhole(query, names, SiteAbilities.NONE));
@@ -226,7 +235,7 @@ public final class QueryCutter {
             }
             return Optional.empty();
         } catch (UnsupportedQueryException refusal) {
-            if (!parts.hasFormulas()) {
+            if (!parts.hasShortcuts()) {
                 throw refusal;
             }
             return Optional.empty();
@@ -370,6 +379,22 @@ public final class QueryCutter {
         return true;
     }
 
+    /** Each {@link TopRowAggregate} becomes a subquery with a part of its own. */
+    private Selection withTopRowsApart(Selection selection, RecordsRead read) {
+        return selection.rewritten(tree -> rewrite(tree, node -> {
+            if (isQuery(node)) {
+                return node;
+            }
+            Optional<TopRowAggregate> pick =
+                    Builtins.isAggregate(node) ? TopRowAggregate.of(node, read) : Optional.empty();
+            pick.ifPresent(_ -> parts.noteShortcut());
+            return pick.flatMap(known -> replace(known.asTopList(selection.records(), syntax), Optional.empty())
+                            .query())
+                    .map(NodeFactory::scalarSubquery)
+                    .orElse(null);
+        }));
+    }
+
     private OuterSqlFragment replace(RecordsRelation relation, Optional<List<String>> names) {
         if (!(relation instanceof Selection written)) {
             throw new UnsupportedQueryException(((Records) relation).place(), RecordListingCutter.NEEDS_LIMIT);
@@ -385,6 +410,9 @@ public final class QueryCutter {
         new FailingConstantCheck(read.of(selection.records())).check(selection);
         if (isStanding) {
             StandingQueryCheck.check(selection);
+        }
+        if (read.abilities() == SiteAbilities.FORMULAS && selection.groups().isEmpty() && selection.hasPlainGroups()) {
+            selection = withTopRowsApart(selection, read.of(selection.records()));
         }
         Optional<Selection> inlined = InlinedLookups.of(selection, read, this::loadLookups);
         RecordsRead source = inlined.map(Selection::records).map(read::of).orElse(read);

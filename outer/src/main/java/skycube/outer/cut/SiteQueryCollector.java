@@ -23,7 +23,7 @@ final class SiteQueryCollector {
     private final List<Entry> entries = new ArrayList<>();
     private final Set<String> warnings = new LinkedHashSet<>();
     private RecordPredicate.Times times = RecordPredicate.Times.NONE;
-    private boolean hasFormulas;
+    private boolean hasShortcuts;
 
     /** @param isSparing whether each read gets one part only */
     SiteQueryCollector(Schema schema, boolean isSparing) {
@@ -49,7 +49,7 @@ final class SiteQueryCollector {
             Optional<SemiJoinKeyFilter> keys,
             JsonNode place) {
         String sql = part.sql(outputs);
-        hasFormulas |= FormulaAggregate.mayBeIn(sql);
+        hasShortcuts |= FormulaAggregate.mayBeIn(sql);
         try {
             List<String> ofPlan = CostWarnings.of(Plan.compile(schema, sql));
             warnings.addAll(
@@ -92,9 +92,13 @@ final class SiteQueryCollector {
         return isSparing ? 1 : Math.max(1, MAX_PARTS / 2 - entries.size());
     }
 
-    /** Whether any part, even one that was refused, may have had formulas. They take several totals each, so the query may do without them. */
-    boolean hasFormulas() {
-        return hasFormulas;
+    void noteShortcut() {
+        hasShortcuts = true;
+    }
+
+    /** Whether the cut may have tried a formula or a top row. Those take more totals or parts, so a query that is refused with them may do without. */
+    boolean hasShortcuts() {
+        return hasShortcuts;
     }
 
     boolean hasTooManyParts() {

@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.wire.Feature;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Span;
@@ -10,6 +9,7 @@ import skycube.outer.OneTimeQuestion;
 import skycube.outer.PartAnswerSource;
 import skycube.outer.UnansweredException;
 import skycube.sql.Plan;
+import skycube.wire.Feature;
 
 /** Answers the parts of one-time questions at a hub, which asks the sites for all of them at once. */
 public final class HubPartSource implements PartAnswerSource {

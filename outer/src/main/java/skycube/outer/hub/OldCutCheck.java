@@ -12,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Column;
 import skycube.cube.Schema;
-import skycube.cube.View;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
@@ -159,13 +158,7 @@ final class OldCutCheck {
     }
 
     private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {
-        return QueryCutter.standing(
-                        session,
-                        schema.get(),
-                        lookupsOf(query),
-                        query.sql(),
-                        views -> views.stream().noneMatch(View::hasFormulas))
-                .cut();
+        return QueryCutter.withoutFormulas(session, schema.get(), lookupsOf(query), query.sql());
     }
 
     private TableCatalog lookupsOf(QueryDefinition query) {
