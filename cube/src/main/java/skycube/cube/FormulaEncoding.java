@@ -118,6 +118,12 @@ public sealed interface FormulaEncoding {
             return range.isDouble() || range.high() - Math.min(0, range.low()) < FormulaRange.BEYOND_LONGS;
         }
 
+        /** Whether the numbers are the values themselves, and lie within the {@link HistogramBuckets}. */
+        public boolean fitsHistogram() {
+            FormulaRange range = formula.range();
+            return !range.isDouble() && range.low() >= 0 && range.high() <= Column.MAX_INTEGER;
+        }
+
         /** The number of the value 0. */
         public long ofZero() {
             FormulaRange range = formula.range();

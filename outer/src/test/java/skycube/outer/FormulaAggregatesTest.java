@@ -33,6 +33,8 @@ class FormulaAggregatesTest {
                 "stddev(latency_us) FILTER (WHERE status >= 500), avg(CASE WHEN path LIKE '/a%' THEN bytes / latency_us END)",
                 "corr(bytes, latency_us), covar_pop(bytes, latency_us), covar_samp(bytes, latency_us)",
                 "corr(status, latency_us) FILTER (WHERE status = 200), regr_slope(latency_us, status) FILTER (WHERE status = 200)",
+                "median(bytes // latency_us), quantile_disc(least(bytes * 8 // latency_us, 1000000), [0.1, 0.9])",
+                "percentile_cont(0.9) WITHIN GROUP (ORDER BY floor(bytes / latency_us) DESC), quantile_disc(bytes % latency_us, 0.5)",
                 "regr_count(bytes, latency_us), regr_avgx(bytes, latency_us), regr_avgy(bytes, latency_us)",
                 "regr_sxx(bytes, latency_us), regr_syy(bytes, latency_us), regr_sxy(bytes, latency_us)",
                 "regr_slope(latency_us, status), regr_intercept(latency_us, status), regr_r2(status, latency_us)",

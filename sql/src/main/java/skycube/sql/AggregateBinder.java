@@ -1,5 +1,6 @@
 package skycube.sql;
 
+import skycube.cube.FormulaEncoding;
 import java.math.BigDecimal;
 import java.util.List;
 import skycube.cube.Column;
@@ -134,6 +135,13 @@ record AggregateBinder(QueryNameResolver names, NormalizedFilterCache filters, T
     }
 
     private Column number(SyntaxNode.Call call, List<SyntaxNode> arguments) {
+        if (arguments.size() == 1 && FormulaParser.isFormula(arguments.getFirst())) {
+            var values = new FormulaEncoding.Ordinal(new FormulaParser(names).argument(arguments.getFirst()));
+            if (!values.fitsHistogram()) {
+                throw call.at().refuse(call.function() + " needs integers from 0 to " + Column.MAX_INTEGER);
+            }
+            return new Column.Derived(values);
+        }
         Column column = numberOrTime(call, arguments);
         if (column instanceof Column.Time) {
             throw call.at().refuse(call.function() + " needs an integer column; of a time, take min or max");

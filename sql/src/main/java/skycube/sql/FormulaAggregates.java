@@ -21,6 +21,7 @@ import skycube.cube.View;
  * a variance subtracts them as such. So nothing cancels, and a result is rounded only in its last few steps.
  */
 record FormulaAggregates(TotalSlots slots, Filter filter) {
+    private static final Set<String> ALSO_OF_COLUMNS = Set.of("count", "sum", "min", "max");
     private static final Set<String> OF_ONE = Set.of("var_pop", "var_samp", "stddev_pop", "stddev_samp");
     private static final Set<String> OF_TWO = Set.of("covar_pop", "covar_samp", "corr");
 
@@ -32,7 +33,7 @@ record FormulaAggregates(TotalSlots slots, Filter filter) {
     static boolean binds(SyntaxNode.Call call) {
         return OF_ONE.contains(call.function())
                 || OF_TWO.contains(call.function())
-                || call.arguments().stream().anyMatch(FormulaParser::isFormula);
+                || (ALSO_OF_COLUMNS.contains(call.function()) && call.arguments().stream().anyMatch(FormulaParser::isFormula));
     }
 
     TypedNumber bind(SyntaxNode.Call call, List<Formula> arguments) {
@@ -56,7 +57,7 @@ record FormulaAggregates(TotalSlots slots, Filter filter) {
                         coMoment(x, y).apply(DIVIDE, root(coMoment(x, x)).apply(MULTIPLY, root(coMoment(y, y)))),
                         -1,
                         1);
-            default -> throw call.at().refuse(call.function() + " takes no formula");
+            default -> throw new IllegalArgumentException(call.function());
         };
     }
 

@@ -1,5 +1,7 @@
 package skycube.lab.trials;
 
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -91,24 +93,8 @@ final class Trial implements TestHooks {
         return watch.degradedAnswers();
     }
 
-    /** Once it has run, checks the finals of those queries, whose parts it has had, against DuckDB. */
-    void recount(List<TrialCutQuery> queries) {
-        if (queries.isEmpty()) {
-            return;
-        }
-        var batches = new LinkedHashMap<Object, PlayedBatch>();
-        setup.layout()
-                .sites()
-                .forEach(site -> setup.cube(site, Runnable::run, () -> 0).addPlayedBatches(batches));
-        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
-        try (var records =
-                new LightSiteRecords(setup.layout().schema(), List.copyOf(batches.values()), _ -> 1, scratch)) {
-            for (TrialCutQuery query : queries) {
-                query.recount(watch::finalsOfPart, records, findings);
-            }
-        } catch (IOException | SQLException e) {
-            throw new IllegalStateException("the records could not be recounted", e);
-        }
+    Map<Span, Answer> finalsOfPart(String name) {
+        return watch.finalsOfPart(name);
     }
 
     private long now() {

@@ -1,5 +1,6 @@
 package skycube.lab.trials;
 
+import java.sql.SQLException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -120,13 +121,13 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     private final Map<List<Query>, List<TrialCutQuery>> cutQueries = new HashMap<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, SQLException {
         var findings = new Findings();
         List<Setup> setups = setups();
         System.out.println(TrialMetricsCollector.HEADER);
-        setups.stream()
-                .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, findings)))
-                .forEachOrdered(System.out::print);
+        try (var recount = new CutQueryRecount()) { setups.stream()
+                .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, recount, findings)))
+                .forEachOrdered(System.out::print); }
         return findings.print(System.out);
     }
 
@@ -134,10 +135,10 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         return recording == null ? codec : new RecordingCodec(codec, recording);
     }
 
-    private String runAndReport(Setup setup, Findings findings) {
+    private String runAndReport(Setup setup, CutQueryRecount recount, Findings findings) {
         var trial = new Trial(setup, findings, this::recorded, showsAccount);
         TrialMetricsCollector score = trial.run();
-        trial.recount(cutQueries.getOrDefault(setup.queries(), List.of()));
+        recount.check(setup, trial, cutQueries.getOrDefault(setup.queries(), List.of()), findings);
         if (out != null) {
             try {
                 score.writeSeconds(

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import static skycube.lab.sim.judge.SelectedValue.MEDIAN_REST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.judge.QueryModel.Order.ASC;
 import static skycube.lab.sim.judge.QueryModel.Order.DESC;
@@ -56,7 +57,7 @@ class TimesAndMoreKeysTest {
                     .first(10, DESC),
             QueryModel.by("path domain", TOTAL_BYTES, CORRELATION, LEAST_SLACK).first(3, DESC),
             QueryModel.by("domain", HITS, SPREAD, TOTAL_SLACK).havingAtLeast(5),
-            QueryModel.by("domain", P99, SPREAD, MEAN_SPEED),
+            QueryModel.by("domain", MEDIAN_REST, SPREAD, MEAN_SPEED),
             QueryModel.by("domain", MEAN_SPEED, HITS).first(3, DESC),
             QueryModel.by("path", TOP_SPEED).first(1, DESC),
             QueryModel.by("domain", LEAST_SLACK).first(3, ASC),

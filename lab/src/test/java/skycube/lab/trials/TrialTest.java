@@ -258,16 +258,17 @@ class TrialTest {
 
     @Test
     @Slow
-    void theFinalsOfACutQueryAreComparedWithDuckDbOverTheRecords() {
+    void theFinalsOfACutQueryAreComparedWithDuckDbOverTheRecords() throws Exception {
         String sql = "SELECT region, status, count(DISTINCT domain) AS n FROM requests GROUP BY ALL";
         TrialCutQuery right =
                 TrialCutQuery.of(Schema.CDN, new Query("n", sql, 60)).orElseThrow();
         var wrong = new TrialCutQuery(new Query("n", sql.replace("domain", "path"), 60), right.cut(), right.plans());
         var findings = new Findings();
-        var trial = new Trial(setup(DesignVariant.BUILT, right.parts(), USUAL_LINK, 1), findings);
+        Setup setup = setup(DesignVariant.BUILT, right.parts(), USUAL_LINK, 1);
+var trial = new Trial(setup, findings);
         trial.run();
 
-        trial.recount(List.of(right, wrong));
+        try (var recount = new CutQueryRecount()) { recount.check(setup, trial, List.of(right, wrong), findings); }
 
         assertThat(findings.counted("finals of cut queries recounted")).isEqualTo(2);
         assertThat(findings.examples()).singleElement().asString().startsWith("wrong: n ");

@@ -58,11 +58,14 @@ final class AggregateFormulas {
     }
 
     private Optional<JsonNode> byFormulas(JsonNode call, RecordPredicate filter) {
-        return Optional.of(call)
-                .filter(_ -> read.abilities() == SiteAbilities.FORMULAS)
-                .flatMap(_ -> FormulaAggregate.of(call, filter, read, predicates))
+        if (read.abilities() != SiteAbilities.FORMULAS) {
+            return Optional.empty();
+        }
+        return FormulaAggregate.of(call, filter, read, predicates)
                 .filter(bound -> !mustMerge || bound.function().canBeMerged())
-                .flatMap(bound -> read.typeOf(call).map(type -> as(type, bound.overTotals(syntax))));
+                .map(bound -> bound.overTotals(syntax))
+                .or(() -> Percentile.of(call, read).filter(_ -> !mustMerge).flatMap(bound -> bound.overFormula(filter, read)))
+                .flatMap(totals -> read.typeOf(call).map(type -> as(type, totals)));
     }
 
     private JsonNode as(String type, JsonNode formula) {
@@ -278,17 +281,6 @@ final class AggregateFormulas {
                 .filter(column -> !(column instanceof Column.Time)
                         && monotone.rises(value)
                         && (staysExact || !percentile.isContinuous()))
-                .map(column -> "percentile_%s(%s) WITHIN GROUP (ORDER BY %s%s)%s"
-                        .formatted(
-                                percentile.isContinuous() ? "cont" : "disc",
-                                fraction.abs().toPlainString(),
-                                RecordColumns.spelled(column),
-                                fraction.signum() < 0 ? " DESC" : "",
-                                piece.when().asFilter()))
-                .map(sql -> read.replacing(
-                        value,
-                        _ -> new SiteAggregate(
-                                        sql, OutputMergeRule.NONE, percentile.isContinuous() ? "DOUBLE" : "BIGINT")
-                                .node()));
+                .map(column -> read.replacing(value, _ -> percentile.total(fraction, RecordColumns.spelled(column), piece.when())));
     }
 }

@@ -165,10 +165,14 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
                     .node();
         }
         String sql = Stream.of(values)
-                .map(value -> value instanceof Formula.Input
-                        ? value.text(RecordColumns::spelled)
-                        : "per_record(" + value.text(RecordColumns::spelled) + ")")
+                .map(FormulaAggregate::spelled)
                 .collect(joining(", ", name + "(", ")"));
         return new SiteAggregate(sql + filter.asFilter(), merge, type, merge == OutputMergeRule.SUM).node();
+    }
+
+    /** As an aggregate's argument in the sites' dialect. */
+    static String spelled(Formula value) {
+        String text = value.text(RecordColumns::spelled);
+        return value instanceof Formula.Input ? text : "per_record(" + text + ")";
     }
 }

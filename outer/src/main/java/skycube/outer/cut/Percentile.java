@@ -1,5 +1,8 @@
 package skycube.outer.cut;
 
+import static skycube.outer.tree.NodeFactory.with;
+import skycube.cube.FormulaEncoding;
+import skycube.cube.FormulaOperator;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
@@ -49,6 +52,38 @@ record Percentile(JsonNode value, List<BigDecimal> fractions, boolean isList, bo
                                 : fractions,
                         isList,
                         name.equals("quantile_cont")));
+    }
+
+    /** @param values a column or a formula, in the sites' dialect */
+    JsonNode total(BigDecimal fraction, String values, RecordPredicate filter) {
+        String sql = "percentile_%s(%s) WITHIN GROUP (ORDER BY %s%s)%s"
+                .formatted(
+                        isContinuous ? "cont" : "disc",
+                        fraction.abs().toPlainString(),
+                        values,
+                        fraction.signum() < 0 ? " DESC" : "",
+                        filter.asFilter());
+        return new SiteAggregate(sql, OutputMergeRule.NONE, isContinuous ? "DOUBLE" : "BIGINT").node();
+    }
+
+    /** The call over the sites' histogram of its value, if that is a formula of whole numbers which the buckets hold. */
+    Optional<JsonNode> overFormula(RecordPredicate filter, RecordsRead read) {
+        return FormulaBinder.exact(value, read)
+                .filter(formula -> formula.columns().anyMatch(RecordColumns::canHaveManyValues))
+                .flatMap(formula -> formula.isDouble() && formula.range().unit() >= 0
+                        ? FormulaOperator.TO_INTEGER.tryOn(formula)
+                        : Optional.of(formula))
+                .filter(formula -> new FormulaEncoding.Ordinal(formula).fitsHistogram())
+                .map(formula -> fractions.stream()
+                        .map(fraction -> total(fraction, FormulaAggregate.spelled(formula), filter))
+                        .toList())
+                .map(totals -> isList
+                        ? read.syntax()
+                                .template(
+                                        "CASE WHEN _0 IS NOT NULL THEN _1 END",
+                                        totals.getFirst(),
+                                        with(read.syntax().template("list_value()"), "children", totals))
+                        : totals.getFirst());
     }
 
     private static Optional<BigDecimal> fractionOf(JsonNode constant, DuckDbSyntaxService syntax) {

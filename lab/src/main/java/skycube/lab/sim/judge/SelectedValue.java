@@ -52,6 +52,9 @@ public enum SelectedValue {
     TOTAL_SLACK(
             "sum(per_record(subtract(latency_us, bytes)))",
             hits -> sum(hits.stream().mapToLong(hit -> hit.latency() - hit.bytes()))),
+    MEDIAN_REST(
+            "median(per_record(remainder(bytes, 1000)))",
+            hits -> interpolated(0.5, hits.stream().mapToLong(hit -> hit.bytes() % 1_000))),
     SPREAD(
             "stddev_samp(latency_us)",
             hits -> Math.sqrt(coMoment(hits, LoggedRequest::latency, LoggedRequest::latency)
