@@ -126,6 +126,7 @@
 - [Parking the windows that wait for a site](decisions/parking.md)
 - [Parsing the dialect, and evaluating it over bounds](decisions/sql.md)
 - [Quotas by admission](decisions/quotas.md)
+- [Replacing a query without losing its history](decisions/replacements.md)
 - [Replacing certificates while the cluster runs](decisions/certificates.md)
 - [Seams for the hub's rebuild](decisions/hub-seams.md)
 - [Sliding windows from panes](decisions/sliding-panes.md)

@@ -160,6 +160,8 @@ paths:
     get:
       tags: [hub]
       summary: List the standing queries
+      parameters:
+        - {name: confirmed, in: query, description: "It is 503 unless the list has every acknowledged change, and a quorum of the sites has all that it lists.", schema: {type: boolean}}
       responses:
         "200":
           description: All of them.
@@ -174,8 +176,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       tags: [hub]
-      summary: Add a standing query
-      description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB.
+      summary: Add or replace a standing query
+      description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB, or 40,000 replacements or 16 MiB whose windows are kept.
+      parameters:
+        - {name: replace, in: query, description: "A definition that differs, or whose lookup has a new version, is replaced from the next window on.", schema: {type: boolean}}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200": {$ref: "#/components/responses/Query"}
@@ -281,6 +285,7 @@ paths:
       description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question, whose `now()` is `to`.
       parameters:
         - {name: query, in: query, description: It describes the standing query of this name as it was added. The body is ignored., schema: {type: string}}
+        - {name: replaces, in: query, description: It checks the body as a replacement of the query of this name., schema: {type: string}}
         - {$ref: "#/components/parameters/id"}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
@@ -583,6 +588,7 @@ components:
               live: {enum: [exact, bounded, on_demand], default: exact}
               keep: {$ref: "#/components/schemas/Duration"}
               since: {type: integer}
+              lookups: {enum: [pinned, latest], default: pinned}
               alert: {$ref: "#/components/schemas/AlertRule"}
 
   responses:
@@ -672,6 +678,10 @@ components:
         live: {enum: [exact, bounded, on_demand]}
         keep: {$ref: "#/components/schemas/Duration"}
         from: {type: integer, description: The start of the first window that is answered.}
+        replaced_from: {type: integer, description: "The start of this definition's first window, if it has replaced another."}
+        lookups: {enum: [latest]}
+        has_outdated_lookup: {type: boolean, description: It reads an old version of a lookup.}
+        has_undecided_replacement: {type: boolean, description: "A replacement may yet take effect. Until that is decided, its windows get no final."}
         alert: {$ref: "#/components/schemas/AlertRule"}
         owner: {type: string, description: The name of the token that added it.}
         created_at: {type: integer}

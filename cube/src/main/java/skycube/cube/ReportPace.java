@@ -9,5 +9,8 @@ public enum ReportPace {
     SELDOM,
 
     /** Only when one of its windows has been sealed. */
-    AT_SEALS
+    AT_SEALS,
+
+    /** Only when a hub asks for a window. The site does not total it meanwhile, since all its windows have been final. */
+    ON_REQUEST
 }

@@ -37,6 +37,8 @@ public record ViewDemand(
     /** A window that is no longer than this has at most two reports while it is unwatched, so withholding groups would save nothing. */
     private static final long SHORT_WINDOW_MILLIS = 10_000;
 
+    private static final long LONGEST_REFRESH_MILLIS = 10_000;
+
     public ViewDemand(
             long id,
             View view,
@@ -196,6 +198,25 @@ public record ViewDemand(
                 owner,
                 unwatchedPace,
                 unwatchedPace,
+                isOneTime);
+    }
+
+    /** What is left of it once all its windows have been final. It asks for nothing that another demand of its view would not. */
+    public ViewDemand onRequest() {
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                LONGEST_REFRESH_MILLIS,
+                false,
+                0,
+                listsAll,
+                reachMillis,
+                OptionalLong.empty(),
+                owner,
+                ReportPace.ON_REQUEST,
+                ReportPace.ON_REQUEST,
                 isOneTime);
     }
 

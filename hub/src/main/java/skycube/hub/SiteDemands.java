@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import skycube.cube.Column;
 import skycube.cube.ReportPace;
 import skycube.cube.SiteLocation;
@@ -16,6 +15,8 @@ import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.hub.model.BundleIndex;
+import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.sql.BundleMember;
 import skycube.sql.Plan;
@@ -41,6 +42,7 @@ public final class SiteDemands {
     private final SortedMap<Long, List<ViewDemand>> byQuery = new TreeMap<>();
     private final Map<Long, BundledDemands> members = new HashMap<>();
     private BundleIndex bundles = BundleIndex.EMPTY;
+    private QueryHistories histories = QueryHistories.EMPTY;
     private Catalog known = Catalog.EMPTY;
 
     public SiteDemands(Function<String, Plan> compiler, String site) {
@@ -54,16 +56,20 @@ public final class SiteDemands {
             byQuery.clear();
             members.clear();
             bundles = BundleIndex.EMPTY;
+            histories = QueryHistories.EMPTY;
             known = Catalog.EMPTY;
         }
         Catalog before = known;
         known = catalog;
-        for (QueryDefinition part : Catalog.livePartsOf(catalog.removedSince(before))) {
-            byQuery.remove(part.id());
-            members.remove(part.id());
-        }
+        QueryHistories.Change change = histories.after(catalog.removedSince(before), catalog.addedSince(before));
+        histories = change.after();
+        change.removed()
+                .forEach(period -> period.definition().parts().forEach(part -> {
+                    byQuery.remove(part.id());
+                    members.remove(part.id());
+                }));
         followBundles(before);
-        catalog.addedSince(before).forEach(entry -> add(Catalog.livePartsOf(Stream.of(entry))));
+        change.added().forEach(this::add);
         var all = new ArrayList<ViewDemand>(byQuery.size());
         byQuery.values().forEach(demands -> demands.forEach(all::add));
         return all;
@@ -82,8 +88,8 @@ public final class SiteDemands {
         byQuery.put(query, demands.under(bundles, known.fleet().map(Fleet::hubs).orElse(List.of())));
     }
 
-    /** @param parts those of one query */
-    private void add(List<QueryDefinition> parts) {
+    private void add(DefinitionPeriod period) {
+        List<QueryDefinition> parts = period.definition().parts();
         for (QueryDefinition part : parts) {
             Plan plan;
             try {
@@ -94,6 +100,7 @@ public final class SiteDemands {
             List<ViewDemand> own = demandsOf(part, plan).stream()
                     .map(demand ->
                             parts.size() > 1 ? demand.asPartOf(parts.getFirst().id()) : demand)
+                    .map(demand -> within(period, demand))
                     .toList();
             byQuery.put(part.id(), own);
             if (!own.isEmpty() && SlidingPanePolicy.of(part, plan).isEmpty()) {
@@ -105,6 +112,13 @@ public final class SiteDemands {
                         });
             }
         }
+    }
+
+    /** The panes of a definition's last window go on beyond that window's start. */
+    private static ViewDemand within(DefinitionPeriod period, ViewDemand demand) {
+        long beyond = period.definition().windows().length() - demand.windows().length();
+        ViewDemand ended = period.isReplaced() ? demand.endingBy(period.until() + beyond) : demand;
+        return period.isSettled() ? ended.onRequest() : ended;
     }
 
     /** The list is empty if the query does not concern this site. */

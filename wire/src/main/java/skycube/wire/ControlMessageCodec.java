@@ -26,7 +26,10 @@ public final class ControlMessageCodec {
         var out = Proto.Request.newBuilder().setId(request.id());
         switch (request) {
             case VoteRequest.Claim claim ->
-                out.getClaimBuilder().setFleetDigest(claim.fleetDigest()).setClaims(toProto(claim.claims()));
+                out.getClaimBuilder()
+                        .setFleetDigest(claim.fleetDigest())
+                        .setClaims(toProto(claim.claims()))
+                        .setWantsClaims(claim.wantsClaims());
             case VoteRequest.Fence fence -> out.setFence(toProto(fence.motion()));
             case VoteRequest.Accept accept -> out.setAccept(toProto(accept.motion()));
             case VoteRequest.Witness witness ->
@@ -49,7 +52,8 @@ public final class ControlMessageCodec {
                 new VoteRequest.Claim(
                         in.getId(),
                         in.getClaim().getFleetDigest(),
-                        claimsOf(in.getClaim().getClaims()));
+                        claimsOf(in.getClaim().getClaims()),
+                        in.getClaim().getWantsClaims());
             case FENCE -> new VoteRequest.Fence(in.getId(), motionOf(in.getFence()));
             case ACCEPT -> new VoteRequest.Accept(in.getId(), motionOf(in.getAccept()));
             case WITNESS ->

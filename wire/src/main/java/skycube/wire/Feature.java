@@ -48,7 +48,7 @@ public enum Feature {
     /** No hub writes off one of three or more voters without a quorum, as release 0.3 could. So a quorum knows of every change of the fleet. */
     NO_OVERRIDE_OF_A_QUORUM(10),
 
-    /** A definition may have {@link QueryOptions}, and its rule annotations and a tolerance. */
+    /** A definition may have {@link QueryOptions} or be a {@link Replacement}, and its rule annotations and a tolerance. */
     QUERY_OPTIONS(10),
 
     /** The catalog may hold boards: see {@link LookupPiece#isBoard}. */

@@ -11,8 +11,8 @@ import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 
 /**
- * A standing query as an operator gave it. It never changes, except that it can be deleted once, so copies of the
- * catalog merge without a vote.
+ * A standing query as an operator gave it. It never changes, except that it can be deleted once and that a replacement passes
+ * through its stages, so copies of the catalog merge without a vote.
  *
  * @param id from the hub that took it, which counts up from a random number each time that it starts
  * @param windows they start at its {@code from}
@@ -26,6 +26,7 @@ import skycube.cube.WindowSeries;
  * @param lookupPiece present if this is no query, but an entry that carries a piece of a lookup
  * @param bundle present if this is no query, but an entry that carries a bundle
  * @param mayUsePanes whether sites may report each slide once, in place of every window that has it. Earlier releases never set it
+ * @param replacement present unless it is its query's first definition
  */
 public record QueryDefinition(
         long id,
@@ -43,7 +44,8 @@ public record QueryDefinition(
         Optional<LookupPiece> lookupPiece,
         boolean mayUsePanes,
         QueryOptions options,
-        Optional<Bundle> bundle)
+        Optional<Bundle> bundle,
+        Optional<Replacement> replacement)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -57,9 +59,10 @@ public record QueryDefinition(
     /** The latest time and the longest duration. Sums of a few of them cannot overflow. */
     public static final long MAX_MILLIS = 1L << 60;
 
-    /** The versions of one definition. The first wins: any tombstone over the live one, and the earliest tombstone. */
-    static final Comparator<QueryDefinition> PRECEDENCE =
-            Comparator.comparingLong(QueryDefinition::deletedAt).thenComparing(QueryDefinition::name);
+    /** The versions of one definition. The first wins: any tombstone over the live one, the earliest tombstone, and the latest stage. */
+    static final Comparator<QueryDefinition> PRECEDENCE = Comparator.comparingLong(QueryDefinition::deletedAt)
+            .thenComparing(QueryDefinition::name)
+            .thenComparingInt(one -> -one.stageNumber());
 
     /**
      * The name of every one-time question, or <em>look back</em>: a query with one window, which lives only while
@@ -103,6 +106,7 @@ public record QueryDefinition(
                 lookupPiece,
                 false,
                 QueryOptions.NONE,
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -196,7 +200,8 @@ public record QueryDefinition(
                 Optional.empty(),
                 false,
                 QueryOptions.NONE,
-                Optional.of(bundle));
+                Optional.of(bundle),
+                Optional.empty());
     }
 
     /**
@@ -225,13 +230,49 @@ public record QueryDefinition(
                         Optional.empty(),
                         mayUsePanes,
                         options,
-                        Optional.empty()))
+                        Optional.empty(),
+                        replacement))
                 .toList();
     }
 
     /** Whether its answers are more than those of its only part. */
     public boolean hasOuterSql() {
         return cut.filter(StoredQueryDecomposition::hasOuterSql).isPresent();
+    }
+
+    /** The id by which clients know its query, whichever definition that has. */
+    public long queryId() {
+        return replacement.map(Replacement::queryId).orElse(id);
+    }
+
+    public boolean isAt(Replacement.Stage stage) {
+        return replacement.filter(one -> one.stage() == stage).isPresent();
+    }
+
+    /** The same replacement at that stage. */
+    public QueryDefinition at(Replacement.Stage stage) {
+        return new QueryDefinition(
+                id,
+                name,
+                sql,
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                priorDeletions,
+                deletedAt,
+                alert,
+                cut,
+                lookupPiece,
+                mayUsePanes,
+                options,
+                bundle,
+                Optional.of(replacement.orElseThrow().at(stage)));
+    }
+
+    int stageNumber() {
+        return replacement.map(one -> 1 + one.stage().ordinal()).orElse(0);
     }
 
     public boolean deleted() {
@@ -259,6 +300,10 @@ public record QueryDefinition(
 
     public String idText() {
         return HexFormat.of().toHexDigits(id);
+    }
+
+    public String queryIdText() {
+        return HexFormat.of().toHexDigits(queryId());
     }
 
     @Override

@@ -14,7 +14,7 @@ import skycube.cube.WindowSeries;
  * The bytes of a {@link QueryDefinition}.
  *
  * <pre>
- * id:8 name sql windows refreshMillis bounded owner createdAt priorDeletions flags [deletedAt] [alert] [cut] [lookupPiece] [keepMillis] [bundle]
+ * id:8 name sql windows refreshMillis bounded owner createdAt priorDeletions flags [deletedAt] [alert] [cut] [lookupPiece] [keepMillis] [bundle] [replacement]
  * alert: forMillis labels [annotations] [tolerateMissing:8]
  * </pre>
  *
@@ -35,7 +35,9 @@ public final class QueryDefinitionFormat {
     private static final int HAS_ANNOTATIONS = 128;
     private static final int HAS_TOLERANCE = 256;
     private static final int HAS_BUNDLE = 512;
-    private static final int FIRST_UNKNOWN_FLAG = 1024;
+    private static final int FOLLOWS_LOOKUPS = 1024;
+    private static final int HAS_REPLACEMENT = 2048;
+    private static final int FIRST_UNKNOWN_FLAG = 4096;
 
     private QueryDefinitionFormat() {}
 
@@ -52,7 +54,9 @@ public final class QueryDefinitionFormat {
                 | (query.mayUsePanes() ? MAY_USE_PANES : 0)
                 | (query.options().onDemand() ? ON_DEMAND : 0)
                 | (query.options().keepMillis().isPresent() ? HAS_KEEP : 0)
-                | (query.bundle().isPresent() ? HAS_BUNDLE : 0);
+                | (query.bundle().isPresent() ? HAS_BUNDLE : 0)
+                | (query.options().followsLookups() ? FOLLOWS_LOOKUPS : 0)
+                | (query.replacement().isPresent() ? HAS_REPLACEMENT : 0);
     }
 
     private static int flagsOf(AlertRule rule) {
@@ -78,6 +82,7 @@ public final class QueryDefinitionFormat {
         query.lookupPiece().ifPresent(piece -> piece.write(out));
         query.options().keepMillis().ifPresent(out::varint);
         query.bundle().ifPresent(bundle -> bundle.write(out));
+        query.replacement().ifPresent(replacement -> replacement.write(out));
     }
 
     private static void write(AlertRule rule, ByteWriter out) {
@@ -128,8 +133,9 @@ public final class QueryDefinitionFormat {
                 cut,
                 piece,
                 (flags & MAY_USE_PANES) != 0,
-                new QueryOptions((flags & ON_DEMAND) != 0, keep),
-                (flags & HAS_BUNDLE) != 0 ? Optional.of(Bundle.read(in)) : Optional.empty());
+                new QueryOptions((flags & ON_DEMAND) != 0, keep, (flags & FOLLOWS_LOOKUPS) != 0),
+                (flags & HAS_BUNDLE) != 0 ? Optional.of(Bundle.read(in)) : Optional.empty(),
+                (flags & HAS_REPLACEMENT) != 0 ? Optional.of(Replacement.read(in)) : Optional.empty());
         if (!definition.hasUsableTimes()) {
             throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
                     .formatted(definition.idText(), windows, refreshMillis));

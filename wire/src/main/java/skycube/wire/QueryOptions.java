@@ -7,7 +7,12 @@ import java.util.OptionalLong;
  *
  * @param onDemand whether sites report it only at its windows' ends while nobody watches it
  * @param keepMillis how long its finals are kept, if not as long as the fleet's retention says
+ * @param followsLookups whether a new version of a lookup that it reads replaces it
  */
-public record QueryOptions(boolean onDemand, OptionalLong keepMillis) {
+public record QueryOptions(boolean onDemand, OptionalLong keepMillis, boolean followsLookups) {
     public static final QueryOptions NONE = new QueryOptions(false, OptionalLong.empty());
+
+    public QueryOptions(boolean onDemand, OptionalLong keepMillis) {
+        this(onDemand, keepMillis, false);
+    }
 }

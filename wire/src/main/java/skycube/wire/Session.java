@@ -117,6 +117,18 @@ public final class Session {
         return sender.unconfirmedOf(catalog).stream().map(SignedEntry::entry).toList();
     }
 
+    /**
+     * The {@link Replacement}s in that catalog which the peer may lack. No grant of a claim may reach a hub before these, or it could make a
+     * window final under a definition that the window no longer has.
+     */
+    public List<Catalog.Entry> unconfirmedReplacementsOf(Catalog catalog) {
+        return unconfirmedEntriesOf(catalog).stream()
+                .filter(entry -> entry instanceof QueryDefinition one
+                        && one.replacement().isPresent()
+                        && !peerHasStored(one))
+                .toList();
+    }
+
     /** Whether this end has stored all that the peer had when that request, or a later one, reached it. */
     public boolean hasStoredReplyTo(long request) {
         return answeredRequest >= request && unstored.isEmpty();

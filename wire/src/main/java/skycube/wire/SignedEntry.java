@@ -46,6 +46,8 @@ public record SignedEntry(Catalog.Entry entry, EntryProof proof) {
             when tombstone.deleted() ->
                 scramble(scramble(scramble(tombstone.id()) + tombstone.deletedAt())
                         + tombstone.name().hashCode());
+            case QueryDefinition live
+            when live.replacement().isPresent() -> scramble(scramble(live.id()) + live.stageNumber());
             case QueryDefinition live -> scramble(live.id());
         };
         return scramble(ofEntry + proof.authority());

@@ -24,7 +24,7 @@ public sealed interface VoteReply {
      * @param version that of the voter's fleet, or 0 without one
      * @param promised the highest ballot so far, if the verdict is {@link Verdict#FENCED}
      * @param accepted the proposal that the voter took last, if it is fenced or has granted a fence
-     * @param claims all that the voter has recorded under any version, if it has granted a fence
+     * @param claims all that the voter has recorded under any version, if it has granted a fence, or a claim that wants them
      */
     record Vote(
             long id,

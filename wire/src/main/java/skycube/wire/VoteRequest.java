@@ -11,8 +11,16 @@ public sealed interface VoteRequest {
     /** The hub chooses it, and the reply repeats it. */
     long id();
 
-    /** Asks the voter to record that those windows may be final under that version of the fleet. */
-    record Claim(long id, long fleetDigest, FinalWindowClaims claims) implements VoteRequest {}
+    /**
+     * Asks the voter to record that those windows may be final under that version of the fleet.
+     *
+     * @param wantsClaims whether a grant is to list all claims that the voter has. It needs {@link Feature#QUERY_OPTIONS}
+     */
+    record Claim(long id, long fleetDigest, FinalWindowClaims claims, boolean wantsClaims) implements VoteRequest {
+        public Claim(long id, long fleetDigest, FinalWindowClaims claims) {
+            this(id, fleetDigest, claims, false);
+        }
+    }
 
     /**
      * The first phase of Paxos. A voter that grants it takes no more claims under that version, and hands over all it has. A site that

@@ -120,7 +120,13 @@ public final class VoterState {
             return fenced(claim.id());
         }
         claims = claims.with(claim.claims());
-        return plain(claim.id(), Verdict.GRANTED);
+        return new VoteReply.Vote(
+                claim.id(),
+                Verdict.GRANTED,
+                version,
+                Optional.empty(),
+                Optional.empty(),
+                claim.wantsClaims() ? claims : FinalWindowClaims.NONE);
     }
 
     private VoteReply onFence(long id, FleetMotion motion) {

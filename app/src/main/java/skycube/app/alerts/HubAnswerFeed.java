@@ -12,6 +12,7 @@ import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.SiteShares;
 import skycube.outer.cut.RowLocations;
 import skycube.outer.hub.CompiledQuery;
@@ -90,6 +91,11 @@ public record HubAnswerFeed(
     @Override
     public SortedMap<String, QueryDefinition> queries() {
         return hub.definitions();
+    }
+
+    @Override
+    public QueryHistory historyOf(QueryDefinition query) {
+        return hub.historyOf(query);
     }
 
     @Override

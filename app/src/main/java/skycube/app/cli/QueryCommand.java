@@ -216,13 +216,18 @@ public final class QueryCommand implements Subcommand {
 
     @Command(
             description =
-                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live and alert.")
+                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live, keep, lookups and alert.")
     int apply(
             @Parameters(paramLabel = "FOLDER") Path folder,
-            @Option(names = "--replace", description = "Replace a query whose file has changed. Its answers are lost.")
+            @Option(
+                            names = "--replace",
+                            description =
+                                    "Replace a query whose file has changed. Its earlier windows keep their answers.")
                     boolean replace,
-            @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune) {
-        return new QueryFolderSync(cluster.hubs(), terminal).apply(folder, replace, prune);
+            @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune,
+            @Option(names = "--dry-run", description = "Print what would change, and change nothing.")
+                    boolean isDryRun) {
+        return new QueryFolderSync(cluster.hubs(), terminal, isDryRun).apply(folder, replace, prune);
     }
 
     private static String cost(JsonNode query) {
@@ -233,7 +238,7 @@ public final class QueryCommand implements Subcommand {
     }
 
     private static String describe(JsonNode query) {
-        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "keep", "view")
+        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "keep", "lookups", "view")
                         .filter(query::has)
                         .map(key -> "%-8s %s\n"
                                 .formatted(key, Terminal.safe(query.get(key).asText())))

@@ -1,172 +1,226 @@
 package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import skycube.app.CommandFailure;
 import skycube.app.http.Json;
+import skycube.app.queries.QuerySettings;
 import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.YamlFile;
 
-/** Brings the standing queries in line with a folder of definitions. */
-record QueryFolderSync(FailoverClient hubs, Terminal terminal) {
+/** Brings the standing queries in line with a folder of definitions. It compares them with one list, and asks the hub only about those that differ. */
+record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun) {
     private static final String SUFFIX = ".yaml";
 
-    /** Each PUT waits for a quorum of the sites, so a large folder has several under way: one for this many files. */
-    private static final int FILES_PER_REQUEST = 10;
+    private static final Pattern SOURCE = Pattern.compile("(?i)\\banswers\"?\\s*\\.\\s*(\"[^\"]+\"|\\w+)");
 
-    private static final int MOST_AT_ONCE = 512;
+    /** Requests that are under way together share their rounds to the sites. */
+    private static final int MOST_AT_ONCE = 128;
 
-    /** @param rival the other query that has the name, if there is one */
-    private record Put(
-            String name,
-            JsonNode definition,
-            boolean isNew,
-            @Nullable JsonNode rival) {}
+    private static final int STEPS_PER_REQUEST = 4;
+
+    private enum Outcome {
+        ADDED,
+        REPLACED,
+        UNCHANGED,
+        DIFFERS,
+        REMOVED
+    }
+
+    private record File(JsonNode json, QuerySettings settings) {}
+
+    /** @param json the file's, or for a removal the listed query */
+    private record Step(String name, Outcome outcome, JsonNode json) {
+        boolean isPut() {
+            return outcome == Outcome.ADDED || outcome == Outcome.REPLACED;
+        }
+    }
 
     /**
      * Returns the exit code. Nothing is changed unless every file is valid, and the hub would take each of them on its own.
      * Files that fit one by one may not fit together, which only adding them shows.
      */
     int apply(Path folder, boolean replace, boolean prune) {
-        SortedMap<String, JsonNode> wanted = read(folder);
-        requireAcceptable(wanted, replace);
-        var differing = new HashSet<String>();
-        int atOnce = Math.clamp(wanted.size() / FILES_PER_REQUEST, 1, MOST_AT_ONCE);
-        wanted.entrySet().stream()
-                .gather(Gatherers.mapConcurrent(atOnce, file -> put(file.getKey(), file.getValue())))
-                .forEach(put -> {
-                    if (!finish(put, replace)) {
-                        differing.add(put.name);
-                    }
-                });
-        if (prune) {
-            prune(wanted.keySet(), differing);
-        }
-        if (!differing.isEmpty()) {
-            terminal.remark(
-                    "Some files differ from the queries of their names. --replace would replace those, and lose their answers.");
-        }
-        return differing.isEmpty() ? 0 : CommandFailure.REFUSED;
-    }
-
-    private void requireAcceptable(SortedMap<String, JsonNode> wanted, boolean replace) {
-        var owners = new HashMap<String, String>();
-        hubs.get("/v1/queries")
-                .path("queries")
-                .forEach(query -> owners.put(
-                        query.get("name").asText(), query.get("owner").asText()));
+        System.setProperty("http.maxConnections", Integer.toString(MOST_AT_ONCE));
+        SortedMap<String, File> files = read(folder);
+        var listed = new TreeMap<String, JsonNode>();
+        list().forEach(query -> listed.put(query.get("name").asText(), query));
         JsonNode status = hubs.get("/v1/status");
         String me = status.path("you").asText();
-        wanted.forEach((name, definition) -> {
-            String owner = owners.get(name);
-            if (owner == null) {
-                requireRoom(name + " was not added, since the catalog has no room for it", definition);
-            } else if (replace && differs(name, definition)) {
-                if (!me.equals(owner) && !status.path("role").asText().equals("admin")) {
-                    throw new CommandFailure(
-                            CommandFailure.REFUSED,
-                            "%s was not replaced, since it belongs to %s; only that token or operator.token may delete it"
-                                    .formatted(name, owner));
-                }
-                requireRoomBesideOld(name, definition);
+        var steps = new TreeMap<String, Step>();
+        files.forEach((name, file) -> {
+            Outcome outcome =
+                    listed.get(name) instanceof JsonNode query ? compare(file.settings, query, replace) : Outcome.ADDED;
+            if (outcome == Outcome.REPLACED
+                    && !status.path("role").asText().equals("admin")
+                    && !ownerOf(listed.get(name)).equals(me)) {
+                throw new CommandFailure(
+                        CommandFailure.REFUSED,
+                        "%s was not replaced, since it belongs to %s; only that token or operator.token may change it"
+                                .formatted(name, ownerOf(listed.get(name))));
+            }
+            steps.put(name, new Step(name, outcome, file.json));
+        });
+        var removals = new ArrayList<Step>();
+        listed.forEach((name, query) -> {
+            // While NAME differs from its file, NAME~ID stays: it may be the query that the file describes.
+            boolean mayBeMeant =
+                    steps.get(name.split("~", 2)[0]) instanceof Step step && step.outcome == Outcome.DIFFERS;
+            if (prune && ownerOf(query).equals(me) && !files.containsKey(name) && !mayBeMeant) {
+                removals.add(new Step(name, Outcome.REMOVED, query));
             }
         });
+        List<List<Step>> waves = sourcesFirst(steps.values());
+        for (List<Step> wave : waves) {
+            boolean canCheck = !isDryRun || wave == waves.getFirst();
+            inBulk(
+                    "Checked",
+                    wave.stream()
+                            .filter(step -> canCheck && step.outcome != Outcome.UNCHANGED)
+                            .toList(),
+                    this::check,
+                    _ -> {});
+            inBulk("Applied", wave, this::carryOut, this::report);
+        }
+        sourcesFirst(removals).reversed().forEach(wave -> inBulk("Removed", wave, this::carryOut, this::report));
+        boolean anyDiffers = steps.values().stream().anyMatch(step -> step.outcome == Outcome.DIFFERS);
+        if (anyDiffers) {
+            terminal.remark(
+                    "Some files differ from the queries of their names. --replace would replace those, and keep their answers.");
+        }
+        if (isDryRun) {
+            terminal.remark("This was a dry run, so nothing was changed.");
+        }
+        return anyDiffers ? CommandFailure.REFUSED : 0;
     }
 
-    /** Only for a name that is taken, since the hub then compares the definitions and changes nothing. */
-    private boolean differs(String name, JsonNode definition) {
+    /** A query that reads {@code answers.NAME} comes in a later wave than a change of NAME, and can be checked only then. A cycle is left to the hub to refuse. */
+    private static List<List<Step>> sourcesFirst(Collection<Step> steps) {
+        var waves = new ArrayList<List<Step>>();
+        for (List<Step> left = List.copyOf(steps); !left.isEmpty(); ) {
+            Set<String> changing = left.stream()
+                    .filter(step -> step.isPut() || step.outcome == Outcome.REMOVED)
+                    .map(step -> step.name.toLowerCase(Locale.ROOT))
+                    .collect(Collectors.toSet());
+            Map<Boolean, List<Step>> byWaiting = left.stream()
+                    .collect(Collectors.partitioningBy(step -> SOURCE.matcher(
+                                    step.json.get("sql").asText())
+                            .results()
+                            .anyMatch(source -> changing.contains(
+                                    source.group(1).replace("\"", "").toLowerCase(Locale.ROOT)))));
+            List<Step> ready = byWaiting.getOrDefault(false, List.of());
+            waves.add(ready.isEmpty() ? left : ready);
+            left = ready.isEmpty() ? List.of() : byWaiting.getOrDefault(true, List.of());
+        }
+        return waves;
+    }
+
+    /** A file counts as unchanged only if a quorum has its query. Release 0.3 cannot say that. */
+    private JsonNode list() {
         try {
-            hubs.send("PUT", FailoverClient.queryPath(name), definition).json();
-            return false;
+            return hubs.get("/v1/queries?confirmed=" + !isDryRun).get("queries");
         } catch (FailoverClient.Refusal refusal) {
-            if (refusal.status != 409) {
+            if (refusal.status != 400) {
                 throw refusal;
             }
-            return true;
+            return hubs.get("/v1/queries").get("queries");
         }
     }
 
-    private String bearer() {
-        return hubs.get("/v1/status").path("you").asText();
+    private static String ownerOf(JsonNode query) {
+        return query.get("owner").asText();
     }
 
-    /** While NAME differs from its file, NAME~ID stays: it may be the query that the file describes. */
-    private void prune(Set<String> wanted, Set<String> differing) {
-        String me = bearer();
-        for (JsonNode query : hubs.get("/v1/queries").get("queries")) {
-            String name = query.get("name").asText();
-            if (query.get("owner").asText().equals(me)
-                    && !wanted.contains(name)
-                    && !differing.contains(name.split("~", 2)[0])) {
-                hubs.deleteQuery(query);
-                report(name, "removed");
-            }
+    private static Outcome compare(QuerySettings wanted, JsonNode query, boolean replace) {
+        ObjectNode definition = Json.object();
+        for (String key : QuerySettings.KEYS) {
+            definition.set(key, query.get(key));
         }
-    }
-
-    private Put put(String name, JsonNode definition) {
-        try {
-            FailoverClient.Reply reply = hubs.send("PUT", FailoverClient.queryPath(name), definition);
-            var _ = reply.json(); // A connection is used again only once its reply has been read.
-            return new Put(name, definition, reply.status() == 201, null);
-        } catch (FailoverClient.Refusal refusal) {
-            if (refusal.status != 409) {
-                throw new CommandFailure(CommandFailure.REFUSED, name + " was not added: " + refusal.getMessage());
-            }
-            return new Put(name, definition, false, refusal.problem.get("existing"));
-        }
-    }
-
-    /** Returns whether the name then stands for the file's query. */
-    private boolean finish(Put put, boolean replace) {
-        if (put.rival == null) {
-            report(put.name, put.isNew ? "added" : "unchanged");
-            return true;
-        }
-        if (replace) {
-            requireRoomBesideOld(put.name, put.definition);
-            hubs.deleteQuery(put.rival);
-            putAfterDeletion(put.name, put.definition);
-        }
-        report(put.name, replace ? "replaced" : "differs");
-        return replace;
-    }
-
-    private void putAfterDeletion(String name, JsonNode definition) {
-        try {
-            hubs.send("PUT", FailoverClient.queryPath(name), definition);
-        } catch (CommandFailure e) {
-            terminal.remark(
-                    "The old " + name + " is deleted, and the new one may not be added. Apply the folder again.");
-            throw e;
-        }
-    }
-
-    /** The old query and its answers must not be given up for one that the catalog then refuses. */
-    private void requireRoomBesideOld(String name, JsonNode definition) {
-        requireRoom(
-                name + " was not replaced, since the catalog has no room for its new definition beside the old one",
-                definition);
-    }
-
-    private void requireRoom(String complaint, JsonNode definition) {
-        JsonNode reason = hubs.send("POST", "/v1/explain", definition).json().path("no_room");
-        if (reason.isTextual()) {
+        if (wanted.since().orElse(Long.MAX_VALUE) < query.get("from").asLong() && replace) {
             throw new CommandFailure(
-                    CommandFailure.REFUSED, "%s: %s. Delete queries first".formatted(complaint, reason.asText()));
+                    CommandFailure.REFUSED,
+                    query.get("name").asText() + SUFFIX + ": " + QuerySettings.NO_EARLIER_WINDOWS);
+        }
+        wanted.since().stream()
+                .filter(since -> since >= query.get("from").asLong())
+                .forEach(since -> definition.put("since", since));
+        boolean isSame = wanted.equals(QuerySettings.read(ConfigValueReader.root(definition)));
+        boolean isStale = query.path("has_outdated_lookup").asBoolean()
+                || query.path("has_undecided_replacement").asBoolean();
+        if (isSame && !(replace && isStale)) {
+            return Outcome.UNCHANGED;
+        }
+        return replace ? Outcome.REPLACED : Outcome.DIFFERS;
+    }
+
+    /** @param then gets the results in the order of the steps */
+    private void inBulk(String verb, List<Step> steps, UnaryOperator<Step> work, Consumer<Step> then) {
+        var done = new AtomicInteger();
+        try (var _ = new ProgressTicker(terminal, () -> "%s %,d of %,d".formatted(verb, done.get(), steps.size()))) {
+            steps.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            Math.clamp(steps.size() / STEPS_PER_REQUEST, 1, MOST_AT_ONCE), work))
+                    .forEach(then.andThen(_ -> done.incrementAndGet()));
         }
     }
 
-    private SortedMap<String, JsonNode> read(Path folder) {
+    private Step check(Step step) {
+        String path = "/v1/explain"
+                + (step.outcome == Outcome.REPLACED ? "?replaces=" + FailoverClient.encode(step.name) : "");
+        JsonNode reason;
+        try {
+            reason = SqlErrorFormatter.pointingInto(
+                            step.json.get("sql").asText(),
+                            () -> hubs.send("POST", path, step.json).json())
+                    .path("no_room");
+        } catch (CommandFailure e) {
+            throw new CommandFailure(e.exitCode(), step.name + SUFFIX + ": " + e.getMessage());
+        }
+        if (step.isPut() && reason.isTextual()) {
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
+                    "%s was not %s, since the catalog has no room for it: %s. Delete queries first"
+                            .formatted(step.name, textOf(step), reason.asText()));
+        }
+        return step;
+    }
+
+    private Step carryOut(Step step) {
+        try {
+            if (!isDryRun && step.isPut()) {
+                String path =
+                        FailoverClient.queryPath(step.name) + (step.outcome == Outcome.REPLACED ? "?replace=true" : "");
+                var _ = hubs.send("PUT", path, step.json)
+                        .json(); // A connection is used again only once its reply has been read.
+            } else if (!isDryRun && step.outcome == Outcome.REMOVED) {
+                hubs.deleteQuery(step.json);
+            }
+            return step;
+        } catch (FailoverClient.Refusal refusal) {
+            throw new CommandFailure(
+                    CommandFailure.REFUSED,
+                    "%s was not %s: %s".formatted(step.name, textOf(step), refusal.getMessage()));
+        }
+    }
+
+    private static SortedMap<String, File> read(Path folder) {
         String[] misnamed = folder.toFile().list((_, file) -> file.matches("(?i).*\\.ya?ml") && !file.endsWith(SUFFIX));
         if (misnamed != null && misnamed.length > 0) {
             throw new CommandFailure(
@@ -177,35 +231,33 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal) {
         if (files.length == 0) {
             throw new CommandFailure(folder + " holds no " + SUFFIX + " files");
         }
-        var definitions = new TreeMap<String, JsonNode>();
+        var definitions = new TreeMap<String, File>();
         for (String file : files) {
             try {
-                definitions.put(
-                        ConfigValueReader.checkName(file.substring(0, file.length() - SUFFIX.length())),
-                        checked(folder.resolve(file)));
+                String name = ConfigValueReader.checkName(file.substring(0, file.length() - SUFFIX.length()));
+                definitions.put(name, readFile(folder.resolve(file)));
             } catch (IOException | IllegalArgumentException e) {
                 throw new CommandFailure(file + ": " + e.getMessage());
-            } catch (CommandFailure e) {
-                throw new CommandFailure(e.exitCode(), file + ": " + e.getMessage());
             }
         }
         return definitions;
     }
 
-    private JsonNode checked(Path file) throws IOException {
-        ConfigValueReader document = YamlFile.read(file);
-        JsonNode definition = document.value();
-        String sql = document.get("sql").text();
+    private static File readFile(Path file) throws IOException {
+        ConfigValueReader document = YamlFile.read(file).allowing(QuerySettings.KEYS);
         // To the API a null means no rule, which is not what somebody who wrote the key has in mind.
         document.get("alert")
-                .require(!definition.path("alert").isNull(), "is empty; write {} for a rule without settings");
-        SqlErrorFormatter.pointingInto(
-                sql, () -> hubs.send("POST", "/v1/explain", definition).json());
-        return definition;
+                .require(!document.value().path("alert").isNull(), "is empty; write {} for a rule without settings");
+        return new File(document.value(), QuerySettings.read(document));
     }
 
-    private void report(String name, String outcome) {
+    private static String textOf(Step step) {
+        return step.outcome.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void report(Step step) {
         terminal.print(
-                Json.object().put("name", name).put("outcome", outcome), _ -> "%-9s %s".formatted(outcome, name));
+                Json.object().put("name", step.name).put("outcome", textOf(step)),
+                _ -> "%-9s %s".formatted(textOf(step), step.name));
     }
 }

@@ -17,6 +17,7 @@ import skycube.cube.WindowSeries;
 import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HeapShare;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
@@ -60,7 +61,11 @@ final class AnswerHandlers {
                     return atHand.isPresent()
                             ? atHand.get()
                             : sql.standing()
-                                    .answer(hub -> QueryHandlers.definition(hub, scope, name, id), start, after);
+                                    .answer(
+                                            hub -> QueryHandlers.history(hub, scope, name, id)
+                                                    .definitionAt(start),
+                                            start,
+                                            after);
                 },
                 question -> storedFinal(question, scope));
     }
@@ -77,18 +82,17 @@ final class AnswerHandlers {
         int limit = call.number("limit").isPresent() ? PageRequest.limitOf(call) : PageRequest.MAX_LIMIT;
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
-        QueryDefinition definition = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
+        long time = hubCaller.ask(Hub::time);
+        DefinitionPeriod period = hubCaller
+                .ask((hub, _) -> QueryHandlers.history(hub, scope, name, id))
+                .periodOfNewest(time, which.equals("open"));
+        QueryDefinition definition = period.definition();
         WindowSeries windows = definition.windows();
-        long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
+        long latestStart = Math.min(period.until() - 1, time - (which.equals("open") ? 0 : windows.length()));
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
         Answer answer;
         try {
-            // The labels and the window come from that definition, so the answer must too.
-            answer = sql.standing()
-                    .answer(
-                            hub -> QueryHandlers.definition(hub, scope, name, OptionalLong.of(definition.id())),
-                            start,
-                            null);
+            answer = sql.standing().answer(_ -> definition, start, null);
         } catch (UnansweredException e) {
             if (e.reason() != UnansweredException.Reason.NOT_FOUND) {
                 throw e;

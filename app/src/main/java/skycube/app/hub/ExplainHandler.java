@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +15,7 @@ import skycube.app.answers.SqlRequestParser;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
+import skycube.app.queries.QuerySettings;
 import skycube.app.topology.ConfigValueReader;
 import skycube.hub.model.QueryExplanation;
 import skycube.hub.model.QueryRequest;
@@ -35,10 +37,14 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
             return;
         }
         ConfigValueReader body =
-                call.json(Stream.concat(Stream.of(QueryHandlers.KEYS), Stream.of("once", "from", "to", "timeout"))
+                call.json(Stream.concat(Stream.of(QuerySettings.KEYS), Stream.of("once", "from", "to", "timeout"))
                         .toArray(String[]::new));
-        QueryRequest written = Problem.ifInvalid(() -> QueryHandlers.request("", body, call.bearer()));
+        QueryRequest written = Problem.ifInvalid(() ->
+                QuerySettings.read(body).asRequest(requireNonNullElse(call.parameter("replaces"), ""), call.bearer()));
         ReaderScope scope = call.scope();
+        if (!written.name().isEmpty()) {
+            QueryHandlers.definition(hubCaller.hub(), scope, written.name(), OptionalLong.empty());
+        }
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
         OptionalLong to = Problem.ifInvalid(() -> SqlRequestParser.boundary(body.get("to")));
         var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), to, 0);
@@ -46,7 +52,7 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
         if (Problem.ifInvalid(() -> body.get("once").flag(hasSpan))) {
             reply = json(scope, sql.oneTime(scope).describe(question, () -> false), Optional.empty());
         } else {
-            StandingAnswerService.Prepared prepared = queries.prepare(written, scope);
+            StandingAnswerService.Prepared prepared = queries.prepare(written, scope, true);
             reply = json(
                     scope,
                     prepared.cut(),

@@ -61,9 +61,9 @@ final class HubRoutes {
     private static void addQueries(Routes routes, OuterSqlComponents sql, HubStatusCache statusCache) {
         HubCaller hubCaller = sql.hubCaller();
         var queries = new QueryHandlers(hubCaller, statusCache, sql.standing(), sql.quotas());
-        var lookups = new LookupHandlers(hubCaller, sql.lookups());
-        routes.add("GET", "/v1/queries", SCOPED, queries::list)
-                .add("PUT", "/v1/queries/{name}", SCOPED, queries::put)
+        var lookups = new LookupHandlers(hubCaller, sql.lookups(), LatestLookupRenewer.start(hubCaller, queries));
+        routes.add("GET", "/v1/queries", SCOPED, queries::list, "confirmed")
+                .add("PUT", "/v1/queries/{name}", SCOPED, queries::put, "replace")
                 .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
                 .add(
@@ -72,7 +72,8 @@ final class HubRoutes {
                         SCOPED_QUESTION,
                         new ExplainHandler(hubCaller, sql, queries)::explain,
                         "query",
-                        "id")
+                        "id",
+                        "replaces")
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)

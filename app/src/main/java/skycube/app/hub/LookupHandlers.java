@@ -26,11 +26,13 @@ final class LookupHandlers {
 
     private final HubCaller hubCaller;
     private final Lookups lookups;
+    private final LatestLookupRenewer renewer;
 
     /** Each takes several times its file's size of the heap. */
     private final SharedCapacity transfers = new SharedCapacity(3);
 
-    LookupHandlers(HubCaller hubCaller, Lookups lookups) {
+    LookupHandlers(HubCaller hubCaller, Lookups lookups, LatestLookupRenewer renewer) {
+        this.renewer = renewer;
         this.hubCaller = hubCaller;
         this.lookups = lookups;
     }
@@ -47,6 +49,7 @@ final class LookupHandlers {
         }
         var table = new LookupTable(content);
         boolean hadLookup = change(name, content, call.grant());
+        renewer.renewNow();
         call.reply(hadLookup ? 200 : 201, json(name, table));
     }
 

@@ -11,6 +11,7 @@ import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.HeapShare;
+import skycube.hub.model.QueryHistories;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
@@ -52,7 +53,7 @@ record OuterSqlComponents(
                 answers,
                 hubCaller.hub().derivedFinals(),
                 HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
-        OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::definitions);
+        OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::histories);
         new OuterFinalsArchiver(hubCaller, standing).start(hubCaller.hub().derivedFinals());
         var quotas = new QuotaEnforcer(
                 (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
@@ -95,11 +96,17 @@ record OuterSqlComponents(
                 .forEach(version -> tables.put(
                         new TableName("", version.upload().name()),
                         version.table().columns()));
-        hubCaller.ask((hub, _) -> hub.definitions()).entrySet().stream()
-                .filter(query -> scope.includes(query.getValue()))
+        QueryHistories histories = hubCaller.ask((hub, _) -> hub.histories());
+        hubCaller.hub().definitions().entrySet().stream()
+                .filter(query -> scope.includes(query.getValue())
+                        && !histories.of(query.getValue().queryId()).periods().isEmpty())
                 .forEach(query -> tables.put(
                         new TableName(AnswersTable.SCHEMA, query.getKey()),
-                        new AnswersTable(hubCaller, standing, query.getValue()).columns()));
+                        new AnswersTable(
+                                        hubCaller,
+                                        standing,
+                                        histories.of(query.getValue().queryId()).periods())
+                                .columns()));
         tables.put(SitesTable.NAME, SitesTable.COLUMNS);
         return tables;
     }

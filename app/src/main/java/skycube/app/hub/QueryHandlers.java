@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -18,12 +19,13 @@ import skycube.app.answers.QuotaEnforcer;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
+import skycube.app.queries.QuerySettings;
 import skycube.app.security.TokenGrant;
 import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
-import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.DeletionResult;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.RegistrationResult;
@@ -31,7 +33,6 @@ import skycube.hub.model.StandingQuery;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
-import skycube.wire.QueryOptions;
 
 /** Putting, listing and deleting standing queries. A token reads those in its scope; only its owner deletes one. */
 record QueryHandlers(
@@ -41,50 +42,71 @@ record QueryHandlers(
                     + " Nothing was changed. To delete the query that has the name here and now,"
                     + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
 
+    private static final String DIFFERS =
+            "another definition has that name; add ?replace=true to replace it, or choose another name";
     private static final String NOT_FREE = "that name is not free; choose another";
 
-    /** A final must outlast the longest window, and the time that a hub may take to copy it. */
-    private static final long MIN_KEEP_MILLIS = Times.duration("1d");
-
-    private static final long MAX_KEEP_MILLIS = Times.duration("36500d");
-
-    static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since", "keep", "alert"};
     static final String UNCONFIRMED =
             "a quorum of the sites has not confirmed it (of two sites: both, or one and the other hub). `skycube status` shows"
                     + " who is out of reach. The change may still take effect, and asking again is safe";
 
     void put(HttpCall call) throws IOException, InterruptedException {
         ReaderScope scope = call.scope();
-        ConfigValueReader body = call.json(KEYS);
-        QueryRequest written = Problem.ifInvalid(
-                () -> request(ConfigValueReader.checkName(call.segment("name")), body, call.bearer()));
-        QueryRequest request = written.withCut(prepare(written, scope).stored());
-        switch (register(request, scope)) {
+        ConfigValueReader body = call.json(QuerySettings.KEYS);
+        QueryRequest written = Problem.ifInvalid(() ->
+                QuerySettings.read(body).asRequest(ConfigValueReader.checkName(call.segment("name")), call.bearer()));
+        boolean replaces = isTrue(call, "replace");
+        TokenGrant grant = call.grant();
+        Predicate<QueryDefinition> mayReplace = holder -> replaces && mayReplace(grant, holder);
+        QueryRequest request = written.withCut(prepare(written, scope, replaces).stored());
+        switch (register(request, scope, mayReplace)) {
             case RegistrationResult.Registered(StandingQuery query, var _)
             when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
             case RegistrationResult.NameTaken(StandingQuery holder)
             when !scope.includes(holder.definition()) -> throw new Problem(409, NOT_FREE);
             case RegistrationResult.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
+            case RegistrationResult.NameTaken(StandingQuery holder)
+            when replaces && !mayReplace.test(holder.definition()) ->
+                throw new Problem(
+                        403,
+                        "\"%s\" belongs to %s; only that token may replace it, or operator.token if it has no condition"
+                                .formatted(holder.name(), holder.definition().owner()));
             case RegistrationResult.NameTaken(StandingQuery holder) ->
-                throw new Problem(409, "another definition has that name; delete it first, or choose another name")
+                throw new Problem(409, replaces ? QuerySettings.NO_EARLIER_WINDOWS : DIFFERS)
                         .with("existing", json(holder));
             case RegistrationResult.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
             case RegistrationResult.UpgradeUnconfirmed() ->
-                throw upgradeUnconfirmed("on_demand, keep, annotations or tolerate_missing");
+                throw upgradeUnconfirmed("replacements, on_demand, keep, lookups, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
 
+    /** Another's text would lack the owner's condition, and so show the owner records that it must not see. */
+    private static boolean mayReplace(TokenGrant grant, QueryDefinition query) {
+        return query.owner().equals(grant.owner())
+                || (grant.mayChangeWhatBelongsTo(query.owner()) && !TokenGrant.hasCondition(query.owner()));
+    }
+
+    static boolean isTrue(HttpCall call, String parameter) {
+        String text = Objects.requireNonNullElse(call.parameter(parameter), "false");
+        if (!text.matches("true|false")) {
+            throw new Problem(400, parameter + ": expected true or false");
+        }
+        return text.equals("true");
+    }
+
     /** Repeating a request adds nothing, so no quota refuses that. */
-    private RegistrationResult register(QueryRequest request, ReaderScope scope) {
+    private RegistrationResult register(
+            QueryRequest request, ReaderScope scope, Predicate<QueryDefinition> mayReplace) {
         if (hubCaller.hub().definition(request.name()).isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
         return hubCaller.await((hub, now) -> hub.register(
                 request,
                 () -> QuotaEnforcer.requireRoomForQuery(scope, hub.definitions().values()),
+                mayReplace,
                 now));
     }
 
@@ -99,6 +121,9 @@ record QueryHandlers(
     }
 
     void list(HttpCall call) throws IOException {
+        if (isTrue(call, "confirmed") && !hubCaller.await(Hub::confirmQueries)) {
+            throw new Problem(503, UNCONFIRMED);
+        }
         ObjectNode reply = Json.object();
         ArrayNode queries = reply.putArray("queries");
         ReaderScope scope = call.scope();
@@ -144,7 +169,7 @@ record QueryHandlers(
     private Problem forbidden(String name, OptionalLong id, ReaderScope scope) {
         return hubCaller.hub().definitions().entrySet().stream()
                 .filter(query -> id.isPresent()
-                        ? query.getValue().id() == id.getAsLong()
+                        ? query.getValue().queryId() == id.getAsLong()
                         : query.getKey().equals(name))
                 .map(Map.Entry::getValue)
                 .filter(scope::includes)
@@ -170,10 +195,15 @@ record QueryHandlers(
     /** With an id, a reader is never given the answers of another query that has taken the name. */
     static QueryDefinition definition(Hub hub, ReaderScope scope, String name, OptionalLong id) {
         QueryDefinition holder = hub.definition(name).filter(scope::includes).orElseThrow(() -> unknown(name));
-        if (id.isPresent() && holder.id() != id.getAsLong()) {
+        if (id.isPresent() && holder.queryId() != id.getAsLong()) {
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
         return holder;
+    }
+
+    /** For the hub's thread. */
+    static QueryHistory history(Hub hub, ReaderScope scope, String name, OptionalLong id) {
+        return hub.historyOf(definition(hub, scope, name, id));
     }
 
     static Problem upgradeUnconfirmed(String what) {
@@ -187,54 +217,18 @@ record QueryHandlers(
         return new Problem(404, "there is no query named \"" + name + "\"; GET /v1/queries lists those there are");
     }
 
-    static QueryRequest request(String name, ConfigValueReader body, String owner) {
-        long window = body.get("window").as(Times::duration, Times.duration("1m"));
-        body.get("window")
-                .require(
-                        isSlices(window) && window <= QueryDefinition.MAX_WINDOW_MILLIS,
-                        "expected a multiple of 5s, up to 24h");
-        long slide = body.get("slide").as(Times::duration, window);
-        body.get("slide")
-                .require(
-                        isSlices(slide) && window % slide == 0 && window / slide <= QueryDefinition.MAX_SLIDES,
-                        "expected a multiple of 5s that divides the window at most 60 times");
-        long refresh = body.get("refresh").as(Times::duration, 5_000L);
-        body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");
-        String live = body.get("live").as(text -> text, "exact");
-        // With "bounded", three queries took 131 kB of a site's link a minute instead of 300
-        // (journal/decisions/scaling.md). It
-        // is off by default because small groups then have only bounds until the window ends. Turn it on for a large
-        // listing whose small groups nobody reads live.
-        body.get("live")
-                .require(
-                        List.of("exact", "bounded", "on_demand").contains(live),
-                        "expected \"exact\", \"bounded\" or \"on_demand\"");
-        body.get("live")
-                .require(
-                        !live.equals("on_demand") || !body.get("alert").isPresent(),
-                        "a rule is always watched, so it cannot be on demand");
-        var keep = body.get("keep").as(text -> OptionalLong.of(Times.duration(text)), OptionalLong.empty());
-        body.get("keep")
-                .require(
-                        keep.stream().allMatch(millis -> millis >= MIN_KEEP_MILLIS && millis <= MAX_KEEP_MILLIS),
-                        "expected 1d to 36500d");
-        var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
-        body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
-        return new QueryRequest(
-                        name,
-                        body.get("sql").text(),
-                        window,
-                        slide,
-                        refresh,
-                        live.equals("bounded"),
-                        since,
-                        owner,
-                        AlertRuleJson.read(body.get("alert")))
-                .withOptions(new QueryOptions(live.equals("on_demand"), keep));
-    }
-
-    /** Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing. */
-    StandingAnswerService.Prepared prepare(QueryRequest request, ReaderScope scope) throws InterruptedException {
+    /**
+     * Refuses what is wrong with the text or with its alert, so that this costs the hub's thread nothing.
+     *
+     * @param replaces whether the query's own text, too, is to get the present versions of its lookups
+     */
+    StandingAnswerService.Prepared prepare(QueryRequest request, ReaderScope scope, boolean replaces)
+            throws InterruptedException {
+        if (scope.isLimited() && request.options().followsLookups()) {
+            throw new Problem(
+                    403,
+                    "lookups: \"latest\" needs a token without a condition; replace the query to give it a new version");
+        }
         if (scope.isLimited() && request.alert().isPresent()) {
             throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
         }
@@ -243,6 +237,7 @@ record QueryHandlers(
                         && hubCaller.hub().definitions().get(request.name()) instanceof QueryDefinition holder
                         && holder.owner().equals(request.owner())
                         && holder.sql().equals(request.sql())
+                        && !(replaces && hasOutdatedLookup(holder))
                 ? standing.preparedAs(holder)
                 : standing.prepare(request.sql(), scope);
         request.alert()
@@ -251,24 +246,27 @@ record QueryHandlers(
         return prepared;
     }
 
-    private static boolean isSlices(long millis) {
-        return millis > 0 && millis % Span.SLICE_MILLIS == 0;
+    private boolean hasOutdatedLookup(QueryDefinition query) {
+        return query.cut().filter(cut -> !cut.lookups().isEmpty()).isPresent()
+                && hubCaller.hub().lookups().hasOutdated(query);
     }
 
     private ObjectNode json(StandingQuery query) {
         Optional<QuerySuspension> suspension = query.suspension().or(() -> standing.suspensionOf(query.definition()));
         QueryDefinition definition = query.definition();
+        QueryHistory history = hubCaller.hub().historyOf(definition);
+        QueryDefinition first = history.periods().isEmpty() ? definition : history.first();
         ObjectNode reply = Json.object()
                 .put("name", query.name())
-                .put("id", definition.idText())
+                .put("id", definition.queryIdText())
                 .put("sql", definition.sql())
                 .put("window", Times.durationText(definition.windows().length()))
                 .put("slide", Times.durationText(definition.windows().slide()))
                 .put("refresh", Times.durationText(definition.refreshMillis()))
                 .put("live", definition.options().onDemand() ? "on_demand" : definition.bounded() ? "bounded" : "exact")
-                .put("from", definition.windows().first())
+                .put("from", first.windows().first())
                 .put("owner", definition.owner())
-                .put("created_at", definition.createdAt())
+                .put("created_at", first.createdAt())
                 .put("view", query.view())
                 .put("shared_with", query.sharerCount())
                 .putPOJO("bytes_per_minute", query.bytesPerMinute())
@@ -278,6 +276,18 @@ record QueryHandlers(
                 .putPOJO(
                         "lacking_windows",
                         suspension.map(QuerySuspension::lackingWindows).orElse(List.of()));
+        definition
+                .replacement()
+                .ifPresent(_ -> reply.put("replaced_from", definition.windows().first()));
+        if (definition.options().followsLookups()) {
+            reply.put("lookups", "latest");
+        }
+        if (history.proposals().findAny().isPresent()) {
+            reply.put("has_undecided_replacement", true);
+        }
+        if (hasOutdatedLookup(definition)) {
+            reply.put("has_outdated_lookup", true);
+        }
         definition.options().keepMillis().ifPresent(millis -> reply.put("keep", Times.durationText(millis)));
         definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
         return reply;

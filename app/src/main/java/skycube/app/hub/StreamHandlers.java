@@ -139,7 +139,7 @@ final class StreamHandlers {
 
     private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
         String name = one.source.query();
-        QueryHandlers.definition(hub, ReaderScope.EVERYTHING, name, OptionalLong.of(one.query.id()));
+        QueryHandlers.definition(hub, ReaderScope.EVERYTHING, name, OptionalLong.of(one.query.queryId()));
         Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.unsent(), now);
         // Only a revision from the client excuses an IllegalArgumentException.
         if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {

@@ -69,6 +69,10 @@ public record TokenGrant(
                 .orElse(name);
     }
 
+    public static boolean hasCondition(String owner) {
+        return owner.contains("@");
+    }
+
     public ReaderScope scope() {
         return new ReaderScope(owner(), where, lookups, quota);
     }

@@ -34,6 +34,8 @@ public final class YamlFile {
             .setMaxAliasesForCollections(MAX_ALIASES)
             .build();
 
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     private YamlFile() {}
 
     /** @throws IllegalArgumentException with the line, if the file is malformed, repeats a key or has a second document */
@@ -41,8 +43,7 @@ public final class YamlFile {
         try (InputStream text = Files.newInputStream(file)) {
             Object document = new Load(SETTINGS).loadFromInputStream(text);
             // Writing JSON limits the depth, which an alias within its own anchor would make endless.
-            var json = new ObjectMapper();
-            return ConfigValueReader.root(json.readTree(json.writeValueAsBytes(document)));
+            return ConfigValueReader.root(JSON.readTree(JSON.writeValueAsBytes(document)));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("a key is null, or an alias stands within its own anchor", e);
         } catch (YamlEngineException e) {

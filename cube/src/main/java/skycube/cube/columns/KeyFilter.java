@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,20 @@ public sealed interface KeyFilter {
 
     static KeyFilter anyOf(List<KeyFilter> terms) {
         return terms.contains(ALL) ? ALL : terms.size() == 1 ? terms.getFirst() : new Or(terms);
+    }
+
+    /** The same test for rows whose columns have those places. It leaves out what tests a column without one, which is -1. */
+    static KeyFilter moved(KeyFilter filter, IntUnaryOperator places) {
+        return switch (filter) {
+            case And(var terms) ->
+                allOf(terms.stream().map(term -> moved(term, places)).toList());
+            case Or(var terms) ->
+                anyOf(terms.stream().map(term -> moved(term, places)).toList());
+            case In(int column, var values) ->
+                places.applyAsInt(column) < 0 ? ALL : new In(places.applyAsInt(column), values);
+            case Between(int column, var low, var high) ->
+                places.applyAsInt(column) < 0 ? ALL : new Between(places.applyAsInt(column), low, high);
+        };
     }
 
     boolean passes(IntFunction<@Nullable Object> row);

@@ -23,7 +23,6 @@ import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.Store;
-import skycube.wire.AlertRule;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -165,8 +164,7 @@ public final class Alerting {
         }
         queries = newest;
         var owners = new HashSet<String>();
-        newest.forEach(
-                (name, query) -> query.alert().ifPresent(settings -> owners.add(keepRunner(name, query, settings))));
+        newest.forEach((name, query) -> query.alert().ifPresent(_ -> owners.add(keepRunner(name, query))));
         runners.entrySet().stream()
                 .filter(known -> !owners.contains(known.getKey()))
                 .forEach(gone -> close(gone.getValue()));
@@ -184,16 +182,16 @@ public final class Alerting {
     }
 
     /** Returns the rule's owner. That has the name in it, since a query's name can change, and its alerts' labels with it. */
-    private String keepRunner(String name, QueryDefinition query, AlertRule settings) {
-        String owner = query.idText() + " " + name;
-        if (!runners.containsKey(owner)) {
-            Supplier<Rule> rule =
-                    () -> new Rule(name, settings, feed.shapeOf(query), query.windows(), query.createdAt());
+    private String keepRunner(String name, QueryDefinition query) {
+        String owner = query.queryIdText() + " " + name;
+        if (runners.get(owner) instanceof RuleRunner runner) {
+            runner.followDefinition(query, feed);
+        } else {
             var runner = new RuleRunner(
                     owner,
                     name,
                     query,
-                    rule,
+                    feed,
                     restoredOwners.getOrDefault(owner, OptionalLong.empty()),
                     Stream.ofNullable(restoredProgress.get(owner))
                             .mapToLong(Long::longValue)

@@ -9,6 +9,7 @@ import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.SiteShares;
 import skycube.wire.Fleet;
 import skycube.wire.OverdueProducers;
@@ -60,6 +61,9 @@ public interface AnswerFeed {
 
     /** The standing queries by name. It is the same object until one of them changes. */
     SortedMap<String, QueryDefinition> queries();
+
+    /** All definitions of that one's query. Any thread may ask. */
+    QueryHistory historyOf(QueryDefinition query);
 
     /** Any thread may call it. */
     Shape shapeOf(QueryDefinition query);

@@ -26,10 +26,14 @@ final class AnswerInbox {
     /** The end of the window that was taken last. */
     private long takenUpTo = Long.MIN_VALUE;
 
-    private final WindowSeries windows;
+    private WindowSeries windows;
 
     AnswerInbox(WindowSeries windows) {
         this.windows = windows;
+    }
+
+    void setWindows(WindowSeries next) {
+        windows = next;
     }
 
     static boolean isLarge(Answer answer) {
@@ -72,7 +76,7 @@ final class AnswerInbox {
     /** A window is due once the one before it has ended. Sites that have sealed it know that better than this hub's clock. */
     private long dueAt(Answer answer) {
         boolean isDueAnyway = windows.slide() == windows.length()
-                || answer.window().start() == windows.first()
+                || answer.window().start() <= windows.first()
                 || answer.isFinal()
                 || AnswerCoverageCheck.isSealed(answer);
         return isDueAnyway ? Long.MIN_VALUE : answer.window().end() - windows.slide();

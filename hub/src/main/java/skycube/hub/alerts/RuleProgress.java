@@ -46,6 +46,10 @@ final class RuleProgress {
         givenBefore = window;
     }
 
+    void setWindows(WindowSeries next) {
+        settled.setWindows(next);
+    }
+
     long replayFrom() {
         return replayFrom;
     }

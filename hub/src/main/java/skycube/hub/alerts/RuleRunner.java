@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.JudgedWindows;
@@ -36,12 +38,16 @@ final class RuleRunner {
 
     private final String owner;
     private final String name;
-    private final QueryDefinition query;
-    private final Supplier<Rule> rule;
+    private final RuleVersions versions;
     private final Parts parts;
     private final AnswerInbox inbox;
     /** The windows whose final answers were copied from the other hub, until they are judged. */
     private final Set<Span> copied = ConcurrentHashMap.newKeySet();
+
+    /** The newest definition, and {@linkplain RuleVersions#windowsUpTo its windows}. */
+    private volatile QueryDefinition query;
+
+    private volatile WindowSeries windows;
 
     private final RuleProgress progress;
     /** See {@link RuleProgress#takeUnsaved}. It is from before the hub's start. */
@@ -71,31 +77,38 @@ final class RuleRunner {
 
     private long savedFingerprint;
 
-    /**
-     * @param rule a worker asks it once, since it compiles SQL
-     * @param resumesIn see {@link StoredRuleState#resumesIn}
-     */
+    /** @param resumesIn see {@link StoredRuleState#resumesIn} */
     RuleRunner(
             String owner,
             String name,
             QueryDefinition query,
-            Supplier<Rule> rule,
+            AnswerFeed feed,
             OptionalLong resumesIn,
             OptionalLong judgedBefore,
             Parts parts) {
         this.judgedBefore = judgedBefore;
-        progress = new RuleProgress(query.windows(), judgedBefore);
-        inbox = new AnswerInbox(query.windows());
+        windows = RuleVersions.windowsUpTo(query, feed.historyOf(query));
+        progress = new RuleProgress(windows, judgedBefore);
+        inbox = new AnswerInbox(windows);
         this.query = query;
         this.resumesIn = resumesIn;
         this.owner = owner;
         this.name = name;
-        this.rule = rule;
+        versions = new RuleVersions(name, feed, query);
         this.parts = parts;
     }
 
     long queryId() {
-        return query.id();
+        return query.queryId();
+    }
+
+    synchronized void followDefinition(QueryDefinition newest, AnswerFeed feed) {
+        if (newest.id() != query.id()) {
+            query = newest;
+            windows = RuleVersions.windowsUpTo(newest, feed.historyOf(newest));
+            progress.setWindows(windows);
+            inbox.setWindows(windows);
+        }
     }
 
     String name() {
@@ -110,8 +123,7 @@ final class RuleRunner {
         OptionalLong unjudged = hasFollowed ? OptionalLong.empty() : unjudgedAtStart(feed);
         LongStream waitedOn = resumesIn.stream()
                 .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
-                .map(end -> Math.max(
-                        query.windows().first(), end - 2 * query.windows().length()));
+                .map(end -> Math.max(windows.first(), end - 2 * windows.length()));
         var follower = new MissedFinalsFollower(this, feed.time(now));
         long from = beginReplay(follower, LongStream.concat(unjudged.stream(), waitedOn));
         hasFollowed = true;
@@ -263,12 +275,15 @@ final class RuleRunner {
     }
 
     private void step(@Nullable Answer answer) {
-        RuleState current = state != null ? state : load();
+        RuleState loaded = state != null ? state : load();
+        Optional<RuleState> judge = answer == null ? Optional.empty() : versions.stateFor(answer.window(), loaded);
+        RuleState current = judge.orElse(loaded);
+        state = current;
         RuleEvaluationContext hub = parts.hub().get();
         current.setReturnedAt(hub.returnedAt());
         takeTakenBack()
                 .ifPresent(start -> current.onTakenBack(start + query.windows().length()));
-        if (answer != null) {
+        if (answer != null && judge.isPresent()) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             judge(answer, current, isCopy ? hub.ofCopiedFinal() : hub);
         } else {
@@ -324,8 +339,8 @@ final class RuleRunner {
                 .setAlerts(
                         owner,
                         pagesOf(alerts),
-                        query.windows().length(),
-                        query.windows().slide(),
+                        current.rule().windows().length(),
+                        current.rule().windows().slide(),
                         parts.clock().get());
         parts.outbox().withholdRenewals(owner, current.probablyOver());
         end();
@@ -336,11 +351,7 @@ final class RuleRunner {
     }
 
     private RuleState load() {
-        Rule compiled = rule.get();
-        state = parts.store()
-                .loadRule(owner)
-                .map(stored -> new RuleState(compiled, stored))
-                .orElseGet(() -> new RuleState(compiled));
+        state = versions.begin(parts.store().loadRule(owner), parts.hub().get().time());
         savedFingerprint = state.toStored().fingerprint();
         if (parts.hub().get().hasTwinCaughtUp()) {
             parts.outbox().restoreUnsaved(owner, state.alerts());

@@ -14,7 +14,7 @@ final class SettledWindowsFrontier {
     /** Beyond this many windows behind a gap, the newest are forgotten. The frontier then waits for their finals. */
     private static final int MAX_AHEAD = 1_000;
 
-    private final WindowSeries windows;
+    private WindowSeries windows;
     private final TreeSet<Long> ahead = new TreeSet<>();
     /** By site, the newest window that was judged without it. */
     private final TreeMap<String, Long> lackedUpTo = new TreeMap<>();
@@ -24,6 +24,11 @@ final class SettledWindowsFrontier {
     SettledWindowsFrontier(WindowSeries windows) {
         this.windows = windows;
         frontier = windows.first();
+    }
+
+    /** If their rhythm is new, the frontier stays where it is until the finals have passed it. */
+    void setWindows(WindowSeries next) {
+        windows = next;
     }
 
     /** The window has been judged on an exact answer that was complete but for those sites. */
@@ -41,7 +46,11 @@ final class SettledWindowsFrontier {
      * @param pending the oldest window of which an answer is yet to be judged
      */
     JudgedWindows judged(long finalsBefore, long pending) {
-        frontier = Math.max(frontier, windows.startingFrom(finalsBefore).first());
+        frontier = Math.max(
+                frontier,
+                finalsBefore < windows.first()
+                        ? finalsBefore
+                        : windows.startingFrom(finalsBefore).first());
         advance();
         lackedUpTo.values().removeIf(window -> window < finalsBefore);
         return new JudgedWindows(finalsBefore, Math.min(frontier, pending), List.copyOf(lackedUpTo.keySet()));
@@ -49,7 +58,7 @@ final class SettledWindowsFrontier {
 
     private void advance() {
         ahead.headSet(frontier).clear();
-        while (ahead.remove(frontier)) {
+        while (frontier >= windows.first() && ahead.remove(frontier)) {
             frontier += windows.slide();
         }
     }

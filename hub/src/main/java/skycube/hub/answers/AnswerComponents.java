@@ -40,6 +40,7 @@ import skycube.hub.links.LinkState;
 import skycube.hub.links.TailRoutes;
 import skycube.hub.migration.LegacyFinalsMigration;
 import skycube.hub.migration.LegacyOpenWindowsMigration;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Store;
 import skycube.hub.model.WindowCounts;
@@ -51,7 +52,6 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
-import skycube.wire.QueryDefinition;
 import skycube.wire.TailMessage;
 
 /** Puts together the parts that make and serve answers, and tells them of the events that concern several. */
@@ -125,11 +125,11 @@ public final class AnswerComponents implements AnswerMessageListener {
     }
 
     /** Call it once, with the queries that the store has. */
-    public void onStart(List<QueryDefinition> queries, Now now) {
+    public void onStart(List<DefinitionPeriod> queries, Now now) {
         Fleet fleet = knowledge.fleet().present();
         var openWindows = new LegacyOpenWindowsMigration(windowStore, fleet, now);
         sharedPlans.setMigration(new LegacyFinalsMigration(store, finals, openWindows::carryOver)::copyTo);
-        sharedPlans.update(List.of(), queries);
+        sharedPlans.update(List.of(), queries, Long.MIN_VALUE);
         windowStore.addNullCounts(sharedPlans::shapeOf);
         expiry.noteEarlierDeletions(fleet.finalsMillis(), now);
     }

@@ -137,7 +137,8 @@ public final class BundleManager {
                     .flatMap(member ->
                             index.periodsOf(self, member, query.windows().length()).stream())
                     .filter(period -> !used.contains(period.entry())
-                            && query.neededFrom() < period.starts().end())
+                            && query.neededFrom()
+                                    < Math.min(query.until(), period.starts().end()))
                     .forEach(period -> used.add(period.entry()));
         }
         delete(index.all().stream()
@@ -156,7 +157,7 @@ public final class BundleManager {
 
     private void add(String chooser, long time) {
         List<Candidate> candidates = plans.queries().stream()
-                .filter(query -> !query.definition().isLookBack())
+                .filter(query -> !query.definition().isLookBack() && !query.isReplaced())
                 .flatMap(query -> query.sharedPlan().reportedViews().member().stream()
                         .map(member -> new Candidate(member, query.definition())))
                 .toList();

@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import skycube.cube.Now;
 import skycube.hub.links.CatalogSync;
@@ -16,6 +18,8 @@ import skycube.hub.links.LinkComponents;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
+import skycube.wire.vote.FinalWindowClaims;
+import skycube.wire.vote.FinalsFrontier;
 import skycube.wire.vote.Quorum;
 
 /**
@@ -33,16 +37,21 @@ final class CatalogQuorum {
 
     private static final long GAP_MILLIS_PER_VOTER = 1;
 
+    private static final FinalWindowClaims ANY_CLAIMS =
+            FinalWindowClaims.of(FinalWindowClaims.UNKNOWN_CLAIMANT, FinalsFrontier.everythingBy(Long.MAX_VALUE));
+
     /** A large lookup takes long to cross a thin link, so other writes do not share its round. */
     private enum Kind {
         READ,
         WRITE,
-        WRITE_WITH_LOOKUP
+        WRITE_WITH_LOOKUP,
+        PROPOSAL
     }
 
     private final LinkComponents links;
     private final BooleanSupplier isSureOfFleet;
     private final EmptyClaimSender claims;
+    private final EmptyClaimSender claimsOfProposals;
     private final Map<Kind, Round> gathering = new EnumMap<>(Kind.class);
     private final List<Round> underWay = new ArrayList<>();
     private Fleet fleet;
@@ -53,12 +62,16 @@ final class CatalogQuorum {
         this.links = links;
         this.isSureOfFleet = isSureOfFleet;
         fleet = draft;
-        claims = new EmptyClaimSender(links.voters(), random);
+        // The ids lie apart from those of the claims for finals, and of an earlier process, whose replies may still
+        // come.
+        long firstId = random.nextLong(1L << 40, 1L << 48);
+        claims = new EmptyClaimSender(links.voters(), firstId, false);
+        claimsOfProposals = new EmptyClaimSender(links.voters(), firstId + (1L << 48), true);
     }
 
     /** Returns a condition that holds once this hub has every change that was acknowledged before now. */
     BooleanSupplier read(long deadline) {
-        return join(Kind.READ, List.of(), deadline);
+        return join(Kind.READ, List.of(), deadline)::isDone;
     }
 
     /** Returns a condition that holds once those entries of this hub's catalog may be acknowledged. */
@@ -66,7 +79,16 @@ final class CatalogQuorum {
         boolean hasLookup = entries.stream().anyMatch(one -> one.lookupPiece().isPresent());
         return entries.isEmpty()
                 ? () -> true
-                : join(hasLookup ? Kind.WRITE_WITH_LOOKUP : Kind.WRITE, entries, deadline);
+                : join(hasLookup ? Kind.WRITE_WITH_LOOKUP : Kind.WRITE, entries, deadline)::isDone;
+    }
+
+    /**
+     * Writes a proposed replacement. Once that is done, the supplier has every claim under which a hub can make a final without
+     * knowing of the proposal: a site that has it grants no later claim to a hub that lacks it.
+     */
+    Supplier<Optional<FinalWindowClaims>> propose(QueryDefinition proposal, long deadline) {
+        Round round = join(Kind.PROPOSAL, List.of(proposal), deadline);
+        return () -> round.isDone ? Optional.of(round.claimedBefore) : Optional.empty();
     }
 
     /** Whether the nodes that are in reach would be enough for a read or a write. */
@@ -82,6 +104,7 @@ final class CatalogQuorum {
         if (links.sites().fleet() != fleet) {
             fleet = links.sites().fleet();
             claims.onFleet(fleet);
+            claimsOfProposals.onFleet(fleet);
             underWay.forEach(Round::start);
         }
         underWay.removeIf(round -> round.advance(now) || now.elapsed() >= round.deadline);
@@ -104,13 +127,14 @@ final class CatalogQuorum {
             gathering.clear();
         }
         claims.send(now);
+        claimsOfProposals.send(now);
     }
 
-    private BooleanSupplier join(Kind kind, List<QueryDefinition> entries, long deadline) {
+    private Round join(Kind kind, List<QueryDefinition> entries, long deadline) {
         Round round = gathering.computeIfAbsent(kind, Round::new);
         round.entries.addAll(entries);
         round.deadline = Math.max(round.deadline, deadline);
-        return () -> round.isDone;
+        return round;
     }
 
     private List<String> voters() {
@@ -142,6 +166,7 @@ final class CatalogQuorum {
         final List<QueryDefinition> entries = new ArrayList<>();
         long deadline = Long.MIN_VALUE;
         boolean isDone;
+        FinalWindowClaims claimedBefore = FinalWindowClaims.NONE;
 
         private final Map<String, CatalogSync> awaited = new LinkedHashMap<>();
 
@@ -180,14 +205,23 @@ final class CatalogQuorum {
             isDone = fleet.voters().isEmpty() && kind != Kind.READ
                     ? entries.stream().allMatch(links.catalogs()::isStoredElsewhere)
                     : isEnough(counted.size(), hasOtherHub);
+            if (isDone && kind == Kind.PROPOSAL) {
+                boolean knowsClaims = isEnough(counted.size(), false);
+                claimedBefore = knowsClaims ? claimsOfProposals.heard().with(fleet.claims()) : ANY_CLAIMS;
+            }
+            return isDone;
+        }
+
+        boolean isDone() {
             return isDone;
         }
 
         private boolean counts(String site, CatalogSync sync, Now now) {
+            EmptyClaimSender sender = kind == Kind.PROPOSAL ? claimsOfProposals : claims;
             if (!claimIds.containsKey(site) && links.voters().isInReach(site, now) && sync.hasSiteStored(now)) {
-                claimIds.put(site, claims.nextId());
+                claimIds.put(site, sender.nextId());
             }
-            return claimIds.get(site) instanceof Long claim && claims.isGranted(site, claim) && sync.isDone(now);
+            return claimIds.get(site) instanceof Long claim && sender.isGranted(site, claim) && sync.isDone(now);
         }
     }
 }

@@ -19,6 +19,11 @@ final class CatalogQuota {
     /** Of standing queries, tombstones and ranges of deleted ids. It takes a link of 2 Mbit/s 34 s. */
     static final int MAX_QUERY_BYTES = 8 << 20;
 
+    /** A definition stays until the windows that it had have expired. */
+    static final int MAX_REPLACEMENTS = 40_000;
+
+    static final int MAX_REPLACEMENT_BYTES = 16 << 20;
+
     /** Of all versions that are kept, compressed. Every site stores them too. */
     static final int MAX_LOOKUP_BYTES = 40 << 20;
 
@@ -33,6 +38,8 @@ final class CatalogQuota {
     static final int MAX_LOOK_BACK_BYTES = 4 << 20;
 
     private final Usage standing = new Usage("standing queries", MAX_QUERIES, MAX_QUERY_BYTES);
+    private final Usage replacements =
+            new Usage("replacements whose windows are kept", MAX_REPLACEMENTS, MAX_REPLACEMENT_BYTES);
     private final Usage lookups = new Usage("pieces of lookups", MAX_LOOKUP_PIECES, MAX_LOOKUP_BYTES);
     private final Usage boards = new Usage("pieces of boards", MAX_BOARD_PIECES, MAX_BOARD_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
@@ -110,6 +117,10 @@ final class CatalogQuota {
         }
         if (entry instanceof QueryDefinition definition && definition.bundle().isPresent()) {
             return bundles;
+        }
+        if (entry instanceof QueryDefinition definition
+                && definition.replacement().isPresent()) {
+            return replacements;
         }
         return entry instanceof QueryDefinition definition && definition.isLookBack() ? lookBacks : standing;
     }

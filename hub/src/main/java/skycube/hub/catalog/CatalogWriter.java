@@ -22,6 +22,7 @@ import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.FinalWindowClaims;
 
 /**
  * Writes the entries of a hub's catalog: it hands out their ids, checks that they fit, and removes those that are no longer
@@ -77,6 +78,7 @@ public final class CatalogWriter {
         quorum = new CatalogQuorum(links, isSureOfFleet, parts.draft(), parts.random());
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
+        catalogStore.listen(change -> answers.plans().update(change.removed(), change.added(), unaskedBefore()));
     }
 
     /** Signs and adds entries that this hub vouches for. */
@@ -85,24 +87,11 @@ public final class CatalogWriter {
     }
 
     public void learnProved(List<SignedEntry> entries) {
-        changeCatalog(() -> catalogStore.add(entries));
-    }
-
-    private void changeCatalog(Runnable change) {
-        Catalog before = catalogStore.catalog();
-        change.run();
-        Catalog after = catalogStore.catalog();
-        if (after != before) {
-            answers.plans()
-                    .update(
-                            Catalog.livePartsOf(after.removedSince(before)),
-                            Catalog.livePartsOf(after.addedSince(before)),
-                            unaskedBefore());
-        }
+        catalogStore.add(entries);
     }
 
     /** Before this time, the other hub may have made windows anew without asking this folder for their finals. */
-    private long unaskedBefore() {
+    long unaskedBefore() {
         return links.sites().fleet().hub(self).isEmpty()
                 ? Long.MAX_VALUE
                 : links.membership().diskLosses().atThisHub();
@@ -135,7 +124,7 @@ public final class CatalogWriter {
     private void finishRejoining() {
         Fleet fleet = links.sites().fleet();
         if (catalogStore.isWithholding() && fleet.hub(self).isPresent()) {
-            changeCatalog(catalogStore::dropWithheldEntries);
+            catalogStore.dropWithheldEntries();
             removal.onRejoined(fleet);
         }
     }
@@ -172,7 +161,7 @@ public final class CatalogWriter {
         }
     }
 
-    private void remove(List<QueryDefinition> entries) {
+    void remove(List<QueryDefinition> entries) {
         learn(entries.stream().map(DeletedIds::of).toList());
     }
 
@@ -215,6 +204,12 @@ public final class CatalogWriter {
     /** Completes with whether a quorum has stored those entries by that elapsed time, so that they may be acknowledged. */
     CompletableFuture<Boolean> awaitStored(List<QueryDefinition> entries, long deadline) {
         return waits.await(quorum.write(entries, deadline), deadline);
+    }
+
+    /** The same for a proposed replacement. It gives what the sites that have it had been told of finals by then: see {@link CatalogQuorum#propose}. */
+    CompletableFuture<Optional<FinalWindowClaims>> awaitClaimsBefore(QueryDefinition proposal, long deadline) {
+        Supplier<Optional<FinalWindowClaims>> claims = quorum.propose(proposal, deadline);
+        return waits.await(() -> claims.get().isPresent(), deadline).thenApply(_ -> claims.get());
     }
 
     /** Completes in a later {@link #poll}, with whether the condition came true by that elapsed time. */

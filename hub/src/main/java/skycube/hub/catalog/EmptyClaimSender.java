@@ -3,7 +3,6 @@ package skycube.hub.catalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
 import skycube.wire.Fleet;
@@ -21,6 +20,8 @@ final class EmptyClaimSender {
     private record Sent(long id, long at) {}
 
     private final VoterLinks links;
+    private final boolean wantsClaims;
+    private FinalWindowClaims heard = FinalWindowClaims.NONE;
 
     /** These hold each voter's newest claim: the one that somebody waits for, that was sent, and that was granted. */
     private final Map<String, Long> wanted = new TreeMap<>();
@@ -30,11 +31,11 @@ final class EmptyClaimSender {
     private long fleetDigest;
     private long nextId;
 
-    EmptyClaimSender(VoterLinks links, RandomGenerator random) {
+    /** @param wantsClaims whether the voters are to say which finals have been claimed */
+    EmptyClaimSender(VoterLinks links, long firstId, boolean wantsClaims) {
         this.links = links;
-        // The ids lie apart from those of the claims for finals, and of an earlier process, whose replies may still
-        // come.
-        nextId = random.nextLong(1L << 40, 1L << 48);
+        this.wantsClaims = wantsClaims;
+        nextId = firstId;
         links.listenToVotes(this::onVote);
     }
 
@@ -56,11 +57,16 @@ final class EmptyClaimSender {
         return isGranted;
     }
 
+    /** All claims of finals that the grants have listed. */
+    FinalWindowClaims heard() {
+        return heard;
+    }
+
     void send(Now now) {
         if (wanted.isEmpty()) {
             return;
         }
-        var claim = new VoteRequest.Claim(nextId++, fleetDigest, FinalWindowClaims.NONE);
+        var claim = new VoteRequest.Claim(nextId++, fleetDigest, FinalWindowClaims.NONE, wantsClaims);
         wanted.forEach((voter, id) -> {
             if (!(sent.get(voter) instanceof Sent last) || last.id < id || now.since(last.at) >= RESEND_MILLIS) {
                 sent.put(voter, new Sent(claim.id(), now.elapsed()));
@@ -75,6 +81,7 @@ final class EmptyClaimSender {
                 && sent.get(voter) instanceof Sent last
                 && vote.id() <= last.id) {
             granted.merge(voter, vote.id(), Math::max);
+            heard = vote.claims().isEmpty() ? heard : heard.with(vote.claims());
         }
     }
 }

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.CatalogSigner;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
@@ -38,7 +40,8 @@ public final class HubCatalogStore {
     private final WorkerPool workerPool;
     private final CatalogQuota quota = new CatalogQuota();
     private final DeletedNames deletedNames = new DeletedNames();
-    private Catalog catalog;
+    private Consumer<QueryHistories.Change> listener = _ -> {};
+    private volatile Catalog catalog;
     private Catalog synced = Catalog.EMPTY;
     /** Present while a hub that was removed has yet to rejoin: the entries that it has been sent, or has made, since it found out. */
     private @Nullable Catalog sinceRemoval;
@@ -105,6 +108,16 @@ public final class HubCatalogStore {
         return names.live();
     }
 
+    /** Any thread may ask. */
+    public QueryHistories histories() {
+        return names.histories();
+    }
+
+    /** The listener is told of each later change, once it is in force. */
+    void listen(Consumer<QueryHistories.Change> next) {
+        listener = next;
+    }
+
     DeletedNames deletedNames() {
         return deletedNames;
     }
@@ -161,7 +174,8 @@ public final class HubCatalogStore {
     }
 
     private void account(List<SignedEntry> removed, List<SignedEntry> added) {
-        NameIndex next = names;
+        QueryHistories.Change change = names.histories().after(removed.stream(), added.stream());
+        NameIndex next = names.with(change.after());
         for (SignedEntry old : removed) {
             quota.remove(old.entry());
             deletedNames.onRemoved(old.entry());
@@ -173,6 +187,7 @@ public final class HubCatalogStore {
             next = news.entry() instanceof QueryDefinition one ? next.after(one, true) : next;
         }
         names = next;
+        listener.accept(change);
     }
 
     private static Store.Put save(SignedEntry signed) {

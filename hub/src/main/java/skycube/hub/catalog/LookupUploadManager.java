@@ -28,7 +28,8 @@ public final class LookupUploadManager {
         this.catalog = catalog;
     }
 
-    LookupIndex index() {
+    /** Any thread may ask. */
+    synchronized LookupIndex index() {
         Catalog newest = catalog.get();
         if (Stream.concat(newest.addedSince(indexed), newest.removedSince(indexed))
                 .anyMatch(changed -> changed.entry() instanceof QueryDefinition one
@@ -82,20 +83,20 @@ public final class LookupUploadManager {
 
     /** Whether any upload has been replaced or deleted, or lacks pieces. */
     boolean hasOutdatedUploads() {
-        return index().all().stream().anyMatch(upload -> !index.isCurrent(upload.id()));
+        return index().all().stream().anyMatch(upload -> !index().isCurrent(upload.id()));
     }
 
     /** A deletion is needed while an upload that it hides is there. */
     private boolean isUnneeded(LookupUpload upload, LongPredicate isUsed, long time) {
-        if (isUsed.test(upload.id()) || index.isCurrent(upload.id())) {
+        if (isUsed.test(upload.id()) || index().isCurrent(upload.id())) {
             return false;
         }
         if (!upload.isWhole()) {
             return upload.createdAt() < time - PARTIAL_LIFE_MILLIS;
         }
-        boolean isLatest = index.latest(upload.name()).orElseThrow().id() == upload.id();
+        boolean isLatest = index().latest(upload.name()).orElseThrow().id() == upload.id();
         return !isLatest
-                || index.all().stream()
+                || index().all().stream()
                         .noneMatch(other ->
                                 other.id() != upload.id() && other.name().equals(upload.name()));
     }

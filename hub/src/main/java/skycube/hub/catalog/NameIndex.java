@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
+import skycube.hub.model.QueryHistories;
+import skycube.hub.model.QueryHistory;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -18,16 +20,32 @@ import skycube.wire.QueryDefinition;
  * after the holder is deleted: a DELETE that is repeated must not find another query under the name. Immutable.
  */
 final class NameIndex {
-    static final NameIndex EMPTY = new NameIndex(TreePMap.empty(), TreePMap.empty());
+    static final NameIndex EMPTY = new NameIndex(TreePMap.empty(), TreePMap.empty(), QueryHistories.EMPTY);
 
+    /** Each query's newest definition. Its first alone decides which name it has. */
     private final TreePMap<String, QueryDefinition> live;
 
     /** Every definition that was given a name or deleted under it, oldest first. */
     private final TreePMap<String, List<QueryDefinition>> claims;
 
-    private NameIndex(TreePMap<String, QueryDefinition> live, TreePMap<String, List<QueryDefinition>> claims) {
+    private final QueryHistories histories;
+
+    private NameIndex(
+            TreePMap<String, QueryDefinition> live,
+            TreePMap<String, List<QueryDefinition>> claims,
+            QueryHistories histories) {
         this.live = live;
         this.claims = claims;
+        this.histories = histories;
+    }
+
+    QueryHistories histories() {
+        return histories;
+    }
+
+    /** Call it for a change of the catalog, and then {@link #after} for each of its entries. */
+    NameIndex with(QueryHistories next) {
+        return new NameIndex(live, claims, next);
     }
 
     /** The index once the catalog has gained that definition, or has lost it. */
@@ -39,23 +57,28 @@ final class NameIndex {
         List<QueryDefinition> before = claims.getOrDefault(name, List.of());
         List<QueryDefinition> oldestFirst = Stream.concat(
                         before.stream().filter(claim -> claim.id() != changed.id()),
-                        Stream.of(changed).filter(_ -> isGained))
+                        Stream.of(changed)
+                                .filter(_ -> isGained && changed.replacement().isEmpty()))
                 .sorted(Comparator.comparingLong(QueryDefinition::createdAt).thenComparingLong(QueryDefinition::id))
                 .toList();
         return new NameIndex(
                 live.minusAll(holdersAmong(before).keySet()).plusAll(holdersAmong(oldestFirst)),
-                oldestFirst.isEmpty() ? claims.minus(name) : claims.plus(name, oldestFirst));
+                oldestFirst.isEmpty() ? claims.minus(name) : claims.plus(name, oldestFirst),
+                histories);
     }
 
     /** The live ones of one name's claims, by the names that they get. */
-    private static Map<String, QueryDefinition> holdersAmong(List<QueryDefinition> oldestFirst) {
+    private Map<String, QueryDefinition> holdersAmong(List<QueryDefinition> oldestFirst) {
         var holders = new HashMap<String, QueryDefinition>();
         long heldUntil = Long.MIN_VALUE;
         for (QueryDefinition definition : oldestFirst) {
             boolean isFree = heldUntil <= definition.createdAt();
             heldUntil = isFree ? definition.deletedAt() : heldUntil;
             if (!definition.deleted()) {
-                holders.put(isFree ? definition.name() : displacedName(definition), definition);
+                QueryHistory history = histories.of(definition.id());
+                holders.put(
+                        isFree ? definition.name() : displacedName(definition),
+                        history.periods().isEmpty() ? definition : history.newest());
             }
         }
         return holders;
@@ -68,7 +91,8 @@ final class NameIndex {
     /** Empty if the definition has been deleted. */
     Optional<String> nameOf(QueryDefinition definition) {
         return Optional.of(definition.name())
-                .filter(name -> definition.equals(live.get(name)))
+                .filter(name ->
+                        live.get(name) instanceof QueryDefinition holder && holder.queryId() == definition.queryId())
                 .or(() -> Optional.of(displacedName(definition)).filter(live::containsKey));
     }
 
@@ -117,6 +141,6 @@ final class NameIndex {
     }
 
     private static String displacedName(QueryDefinition definition) {
-        return definition.name() + "~" + definition.idText();
+        return definition.name() + "~" + definition.queryIdText();
     }
 }

@@ -29,7 +29,7 @@ public final class QueryDeleter {
     public CompletableFuture<DeletionResult> delete(
             String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, Now now) {
         if (id.isEmpty() && catalogStore.byName().get(name) instanceof QueryDefinition holder) {
-            namedTargets.note(name, holder.id(), catalogStore.byName()::containsKey);
+            namedTargets.note(name, holder.queryId(), catalogStore.byName()::containsKey);
         }
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         return writer.awaitChanges(deadline)
@@ -41,8 +41,9 @@ public final class QueryDeleter {
     private CompletableFuture<DeletionResult> deleteAsKnown(
             String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, long deadline) {
         NameIndex names = catalogStore.names();
-        QueryDefinition target =
-                id.isPresent() ? withId(name, id.getAsLong()) : names.live().get(name);
+        QueryDefinition target = id.isPresent()
+                ? withId(name, id.getAsLong())
+                : firstOf(names.live().get(name));
         if (target == null) {
             // An earlier try may have deleted it here alone, and "unknown" would then end the client's tries too soon.
             return confirm(names.deletedAs(name), DeletionResult.UNKNOWN, deadline);
@@ -61,12 +62,20 @@ public final class QueryDeleter {
         return confirm(List.of(tombstone), DeletionResult.DELETED, deadline);
     }
 
+    /** A query is deleted by the tombstone of its first definition. */
+    private @Nullable QueryDefinition firstOf(@Nullable QueryDefinition newest) {
+        return newest == null
+                ? null
+                : catalogStore.histories().of(newest.queryId()).first();
+    }
+
     /** The definition with that id, live or deleted, if it is or was called so. */
     private @Nullable QueryDefinition withId(String name, long id) {
         return catalogStore
                 .catalog()
                 .find(id)
-                .filter(known -> givenName(known.name()).equals(givenName(name)))
+                .filter(known ->
+                        known.replacement().isEmpty() && givenName(known.name()).equals(givenName(name)))
                 .orElse(null);
     }
 

@@ -1,15 +1,18 @@
 package skycube.hub.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.links.LinkComponents;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.RegistrationResult.NameTaken;
@@ -20,41 +23,84 @@ import skycube.sql.Plan;
 import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
 import skycube.wire.QueryDefinitionFormat;
+import skycube.wire.Replacement;
 import skycube.wire.StoredQueryDecomposition;
 
-/** Adds standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
+/** Adds and replaces standing queries. A request that repeats the query which has its name succeeds too, and adds nothing. */
 public final class QueryRegistrar {
     private final CatalogWriter writer;
     private final HubCatalogStore catalogStore;
+    private final ReplacementManager replacements;
     private final LinkComponents links;
     private final Supplier<Now> polledAt;
 
     public QueryRegistrar(
-            CatalogWriter writer, HubCatalogStore catalogStore, LinkComponents links, Supplier<Now> polledAt) {
+            CatalogWriter writer,
+            HubCatalogStore catalogStore,
+            ReplacementManager replacements,
+            LinkComponents links,
+            Supplier<Now> polledAt) {
+        this.replacements = replacements;
         this.writer = writer;
         this.catalogStore = catalogStore;
         this.links = links;
         this.polledAt = polledAt;
     }
 
-    /** Says why the catalog would have no room for the request if its name were free. Empty if it would have room. */
+    /** Says why the catalog would have no room for the request, as a new query or as a replacement of the one with its name. */
     public Optional<String> lackOfRoom(QueryRequest request) {
-        return writer.lackOfRoom(draft(request));
+        return writer.lackOfRoom(
+                catalogStore.byName().get(request.name()) instanceof QueryDefinition holder
+                        ? draftReplacement(request, catalogStore.histories().of(holder.queryId()))
+                        : draft(request));
     }
 
-    /** @param requireRoom is run just before a new query is added, and throws if the client may add no more */
-    public CompletableFuture<RegistrationResult> register(QueryRequest request, Runnable requireRoom, Now now) {
+    /**
+     * @param requireRoom is run just before a new query is added, and throws if the client may add no more
+     * @param mayReplace is asked with the definition that has the name by then
+     */
+    public CompletableFuture<RegistrationResult> register(
+            QueryRequest request, Runnable requireRoom, Predicate<QueryDefinition> mayReplace, Now now) {
         request.parts()
                 .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         if (mayAddAtOnce(request, now)) {
             return registerAsKnown(request, requireRoom, deadline);
         }
-        return writer.awaitChanges(deadline)
-                .thenCombine(writer.await(() -> knowsTime(polledAt.get()), deadline), Boolean::logicalAnd)
+        return awaitChangesAndTime(deadline)
                 .thenCompose(isCurrent -> isCurrent
-                        ? registerAsKnown(request, requireRoom, deadline)
-                        : CompletableFuture.completedFuture(new Unconfirmed()));
+                        ? catalogStore.byName().get(request.name()) instanceof QueryDefinition holder
+                                        && mayReplace.test(holder)
+                                ? replace(request, catalogStore.histories().of(holder.queryId()), deadline)
+                                : registerAsKnown(request, requireRoom, deadline)
+                        : completedFuture(new Unconfirmed()));
+    }
+
+    /** See {@code Hub.confirmQueries}. */
+    public CompletableFuture<Boolean> confirmAll(Now now) {
+        long deadline = now.elapsed() + CONFIRM_MILLIS;
+        return writer.awaitChanges(deadline)
+                .thenCompose(isCurrent -> isCurrent
+                        ? writer.awaitStored(List.copyOf(catalogStore.byName().values()), deadline)
+                        : completedFuture(false));
+    }
+
+    /** See {@code Hub.renew}. */
+    public CompletableFuture<RegistrationResult> renew(QueryRequest request, QueryDefinition present, Now now) {
+        long deadline = now.elapsed() + CONFIRM_MILLIS;
+        return awaitChangesAndTime(deadline).thenCompose(isCurrent -> {
+            QueryHistory history = catalogStore.histories().of(present.queryId());
+            return isCurrent
+                            && !history.periods().isEmpty()
+                            && history.entries().getLast().id() == present.id()
+                    ? replace(request, history, deadline)
+                    : completedFuture(new Unconfirmed());
+        });
+    }
+
+    private CompletableFuture<Boolean> awaitChangesAndTime(long deadline) {
+        return writer.awaitChanges(deadline)
+                .thenCombine(writer.await(() -> knowsTime(polledAt.get()), deadline), Boolean::logicalAnd);
     }
 
     /**
@@ -90,33 +136,86 @@ public final class QueryRegistrar {
         QueryDefinition wanted = draft(request);
         QueryDefinition holder = catalogStore.byName().getOrDefault(request.name(), wanted);
         boolean isNew = holder == wanted;
-        if (!isSame(holder, wanted, request.since().isPresent())) {
-            return CompletableFuture.completedFuture(
-                    new NameTaken(writer.describer().describe(request.name(), holder)));
+        if (!isNew
+                && !(isSame(holder, wanted)
+                        && reachesBack(catalogStore.histories().of(holder.queryId()), request))) {
+            return completedFuture(new NameTaken(writer.describer().describe(request.name(), holder)));
         }
-        if (QueryDefinitionFormat.needsQueryOptions(wanted)
-                && !Feature.QUERY_OPTIONS.isOnIn(links.sites().fleet())) {
-            return CompletableFuture.completedFuture(new RegistrationResult.UpgradeUnconfirmed());
+        return (isNew ? tryAdd(wanted, requireRoom) : Optional.<RegistrationResult>empty())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> confirm(holder, isNew, deadline));
+    }
+
+    /** A repeated request waits for the proposal that the first has made. */
+    private CompletableFuture<RegistrationResult> replace(QueryRequest request, QueryHistory history, long deadline) {
+        if (!reachesBack(history, request)) {
+            return completedFuture(new NameTaken(writer.describer().describe(request.name(), history.newest())));
         }
-        if (isNew) {
-            requireRoom.run();
+        QueryDefinition latest = history.entries().getLast();
+        QueryDefinition wanted = draftReplacement(request, history);
+        boolean isRepeat = isSame(latest, wanted)
+                && lookupsOf(latest.cut())
+                        .toList()
+                        .equals(lookupsOf(wanted.cut()).toList());
+        if (!isRepeat && replacements.hasOutcomeFrom(history, wanted.windows().first())) {
+            return completedFuture(new Unconfirmed()); // The hub's time is behind the sites'.
         }
-        if (isNew && !lookupsOf(wanted.cut()).allMatch(writer.lookups()::isCurrent)) {
+        if (!isRepeat && tryAdd(wanted, () -> {}).orElse(null) instanceof RegistrationResult refusal) {
+            return completedFuture(refusal);
+        }
+        long id = isRepeat ? latest.id() : wanted.id();
+        return writer.await(() -> !replacements.isProposed(id), deadline)
+                .thenCompose(isDecided ->
+                        isDecided && catalogStore.catalog().find(id).orElse(null) instanceof QueryDefinition confirmed
+                                ? confirm(confirmed, false, deadline)
+                                : completedFuture(new Unconfirmed()));
+    }
+
+    /** Returns the refusal, if there is one. */
+    private Optional<RegistrationResult> tryAdd(QueryDefinition wanted, Runnable requireRoom) {
+        if (QueryDefinitionFormat.needsQueryOptions(wanted) && !writer.isOn(Feature.QUERY_OPTIONS)) {
+            return Optional.of(new RegistrationResult.UpgradeUnconfirmed());
+        }
+        requireRoom.run();
+        if (!lookupsOf(wanted.cut()).allMatch(writer.lookups()::isCurrent)) {
             // A lookup has been replaced since the query was cut, and its old version may be cleared away.
-            return CompletableFuture.completedFuture(new RegistrationResult.Unconfirmed());
+            return Optional.of(new Unconfirmed());
         }
-        if (isNew && writer.tryAdd(wanted).orElse(null) instanceof String refusal) {
-            return CompletableFuture.completedFuture(new RegistrationResult.CatalogFull(refusal));
-        }
-        // Meanwhile the holder may be deleted, or an older query may arrive and take the name.
+        return writer.tryAdd(wanted).map(RegistrationResult.CatalogFull::new);
+    }
+
+    /** Meanwhile the query may be deleted, or an older one may arrive and take the name. */
+    private CompletableFuture<RegistrationResult> confirm(QueryDefinition holder, boolean isNew, long deadline) {
         return writer.awaitStored(withItsLookups(holder), deadline)
                 .thenApply(stored -> catalogStore
                         .names()
                         .nameOf(holder)
-                        .filter(_ -> stored)
+                        .filter(_ -> stored
+                                && catalogStore.catalog().find(holder.id()).isPresent())
                         .<RegistrationResult>map(
                                 name -> new Registered(writer.describer().describe(name, holder), isNew))
                         .orElseGet(Unconfirmed::new));
+    }
+
+    /**
+     * A query's time is not counted twice if its new windows begin where its present one ends. A rule does not wait for that, since its
+     * present window may last a day.
+     */
+    private QueryDefinition draftReplacement(QueryRequest request, QueryHistory history) {
+        QueryDefinition latest = history.entries().getLast();
+        long time = Math.max(writer.time(), history.from());
+        long earliest = request.alert().isPresent()
+                ? time
+                : history.definitionAt(time).windows().startingFrom(time).first();
+        long from = Math.ceilDiv(earliest, request.slideMillis()) * request.slideMillis();
+        boolean isEdit = !isSame(latest, draft(request));
+        return draft(
+                request,
+                history.first().name(),
+                latest.owner(),
+                from,
+                Math.max(writer.time(), latest.createdAt() + 1),
+                Optional.of(replacements.propose(history, from, isEdit)));
     }
 
     /** The definition that the request would become now. */
@@ -128,15 +227,27 @@ public final class QueryRegistrar {
                 ? Math.floorDiv(writer.time(), slide) * slide + slide - request.windowMillis()
                 : next;
         long from = Math.min(latest, Math.floorDiv(request.since().orElse(latest), slide) * slide);
+        long createdAt = catalogStore.names().timeOfNextChange(request.name(), writer.time());
+        return draft(request, request.name(), request.owner(), from, createdAt, Optional.empty());
+    }
+
+    private QueryDefinition draft(
+            QueryRequest request,
+            String name,
+            String owner,
+            long from,
+            long createdAt,
+            Optional<Replacement> replacement) {
+        long slide = request.slideMillis();
         return new QueryDefinition(
                 writer.nextId(),
-                request.name(),
+                name,
                 request.sql(),
                 new WindowSeries(request.windowMillis(), slide, from),
                 request.refreshMillis(),
                 request.bounded(),
-                request.owner(),
-                catalogStore.names().timeOfNextChange(request.name(), writer.time()),
+                owner,
+                createdAt,
                 catalogStore.names().deletionsOf(request.name()),
                 QueryDefinition.NEVER,
                 request.alert(),
@@ -144,14 +255,19 @@ public final class QueryRegistrar {
                 Optional.empty(),
                 request.windowMillis() / slide >= SlidingPanePolicy.FEWEST,
                 request.options(),
-                Optional.empty());
+                Optional.empty(),
+                replacement);
     }
 
-    private static boolean isSame(QueryDefinition held, QueryDefinition wanted, boolean sinceCounts) {
+    /** Whether the query has the windows that the request's {@code since} asks for. No replacement adds earlier ones. */
+    private static boolean reachesBack(QueryHistory history, QueryRequest request) {
+        return request.since().stream().allMatch(since -> history.from() <= since);
+    }
+
+    private static boolean isSame(QueryDefinition held, QueryDefinition wanted) {
         return held.sql().equals(wanted.sql())
                 && held.windows().length() == wanted.windows().length()
                 && held.windows().slide() == wanted.windows().slide()
-                && (!sinceCounts || held.windows().first() <= wanted.windows().first())
                 && held.refreshMillis() == wanted.refreshMillis()
                 && held.bounded() == wanted.bounded()
                 && held.options().equals(wanted.options())

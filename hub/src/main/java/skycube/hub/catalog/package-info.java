@@ -21,6 +21,12 @@
  * brings nothing back.</b> A hub takes no query or deletion from a site that is written off, as long as any site
  * votes. A hub that is added again drops those that no quorum has.
  *
+ * <h2>Replacements</h2>
+ *
+ * <p>A query is its first definition and all that name that one as their query. The first alone has the name, and its tombstone deletes
+ * all. {@link skycube.hub.model.QueryHistory} says which window has which, and {@link skycube.hub.catalog.ReplacementManager} why
+ * both hubs agree. An earlier definition stays an ordinary query with an end, so its windows are made, copied and expired as any others.
+ *
  * <h2>Deleted names</h2>
  *
  * <p>A deleted query never comes back. After 1,000 later deletions, only a digest of its name is kept. A repeat with

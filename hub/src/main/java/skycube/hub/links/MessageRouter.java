@@ -178,7 +178,13 @@ final class MessageRouter {
                 onTailMessage(new TailRoutes.Way(from.site(), from.session(), false), about, listener, now);
             }
             case FleetMessage.FromVoter(var reply) -> voters.onReply(from.site(), reply, catalog, now);
-            case Relayed(var _, FleetMessage.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
+            case Relayed(var _, FleetMessage.FromVoter vote) -> {
+                // The other hub repeats its request, and has what it lacks by then.
+                if (peer.session() instanceof Session other
+                        && other.unconfirmedReplacementsOf(catalog).isEmpty()) {
+                    peer.send(new Relayed(from.site(), vote), now);
+                }
+            }
             case OrderMessage.TooCostly(long view, Span window) ->
                 listener.onTooCostly(from.site(), new WindowId(view, window), now);
             case OrderMessage.Gone(long view, Span window) -> {

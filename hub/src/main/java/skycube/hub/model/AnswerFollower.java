@@ -26,6 +26,9 @@ public interface AnswerFollower {
         return true;
     }
 
+    /** The definition that it follows has been given an end, or an earlier one. The hub's thread calls it, with the catalog up to date. */
+    default void onReplaced() {}
+
     /** The query was deleted. */
     void onEnd();
 

@@ -10,6 +10,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.wire.Catalog;
+import skycube.wire.QueryDefinition;
 
 /** Says which upload has which name, from a catalog alone, so that hubs with equal catalogs agree. It is immutable. */
 public final class LookupIndex {
@@ -64,6 +65,16 @@ public final class LookupIndex {
     /** It is empty until all the upload's pieces have come. */
     public Optional<LookupUpload> whole(long id) {
         return Optional.ofNullable(byId.get(id)).filter(LookupUpload::isWhole);
+    }
+
+    /** Whether a lookup that the query reads has a newer version. */
+    public boolean hasOutdated(QueryDefinition query) {
+        return query.cut().stream()
+                .flatMap(cut -> cut.lookups().stream())
+                .anyMatch(id -> whole(id)
+                        .flatMap(upload -> current(upload.name()))
+                        .filter(newest -> newest.id() != id)
+                        .isPresent());
     }
 
     public boolean isCurrent(long id) {

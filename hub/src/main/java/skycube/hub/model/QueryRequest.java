@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.wire.AlertRule;
+import skycube.wire.QueryDefinition;
 import skycube.wire.QueryOptions;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -43,6 +44,22 @@ public record QueryRequest(
                 alert,
                 Optional.empty(),
                 QueryOptions.NONE);
+    }
+
+    /** The request that asks for that definition again. */
+    public static QueryRequest repeating(String name, QueryDefinition query) {
+        return new QueryRequest(
+                name,
+                query.sql(),
+                query.windows().length(),
+                query.windows().slide(),
+                query.refreshMillis(),
+                query.bounded(),
+                OptionalLong.empty(),
+                query.owner(),
+                query.alert(),
+                query.cut(),
+                query.options());
     }
 
     public QueryRequest withCut(Optional<StoredQueryDecomposition> stored) {

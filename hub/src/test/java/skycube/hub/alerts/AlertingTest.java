@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,7 @@ import skycube.hub.answers.policy.MadeUpKnowledge;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.SiteShares;
 import skycube.wire.AlertRule;
 import skycube.wire.Fleet;
@@ -327,6 +329,11 @@ class AlertingTest implements AnswerFeed {
     @Override
     public SortedMap<String, QueryDefinition> queries() {
         return queries;
+    }
+
+    @Override
+    public QueryHistory historyOf(QueryDefinition query) {
+        return QueryHistory.of(Stream.of(query));
     }
 
     @Override

@@ -97,6 +97,13 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--takeovers", description = "Makes loads take time, and has followers rehearse taking over.")
     private boolean takeovers;
 
+    // Finds bugs in replacements. It is off so that recorded seeds keep their runs. Turn it on after a change to the
+    // catalog, to claims or to a query's windows. See journal/decisions/replacements.md.
+    @Option(
+            names = "--edits",
+            description = "Adds a query that is replaced again and again, also just as faults begin.")
+    private boolean edits;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -132,6 +139,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
         if (operators ? slips || leases : slips && leases) {
             throw new CommandFailure("give at most one of --operators, --slips and --leases");
+        }
+        if (edits && leases) {
+            throw new CommandFailure("--edits does not go with --leases");
         }
         if (sites != null && (sites < 1 || sites > MOST_SITES || operators || slips)) {
             throw new CommandFailure(
@@ -222,7 +232,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         };
         Outcome outcome = leases
                 ? Simulation.runWithLeases(scenario, TestHooks.UNTOUCHED, audience)
-                : Simulation.run(scenario, TestHooks.UNTOUCHED, audience);
+                : edits
+                        ? Simulation.runWithEdits(scenario, TestHooks.UNTOUCHED, audience)
+                        : Simulation.run(scenario, TestHooks.UNTOUCHED, audience);
         if (trace && outcome.violation().isEmpty()) {
             outcome.diary().forEach(System.out::println);
         }

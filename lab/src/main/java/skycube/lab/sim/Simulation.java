@@ -50,6 +50,7 @@ public final class Simulation {
     private final List<SimulatedQueryOwner> operators;
     private Optional<LeasedProducers> leases = Optional.empty();
     private Optional<SimulatedBoardOwner> board = Optional.empty();
+    private Optional<SimulatedQueryEditor> editor = Optional.empty();
     private long answers;
     private long degradedAnswers;
     private long lastOwedAt;
@@ -100,6 +101,13 @@ public final class Simulation {
     public static Outcome runWithLeases(Scenario scenario, TestHooks seams, Audience audience) {
         var simulation = new Simulation(scenario, seams, audience);
         simulation.leases = Optional.of(new LeasedProducers(simulation, scenario));
+        return run(simulation);
+    }
+
+    /** As {@link #run}, with one more query that is replaced again and again. */
+    public static Outcome runWithEdits(Scenario scenario, TestHooks seams, Audience audience) {
+        var simulation = new Simulation(scenario, seams, audience);
+        simulation.editor = Optional.of(new SimulatedQueryEditor(simulation, scenario));
         return run(simulation);
     }
 
@@ -207,6 +215,7 @@ public final class Simulation {
                 var owed = administrator
                         .unfinished()
                         .or(() -> board.flatMap(SimulatedBoardOwner::unfinished))
+                        .or(() -> editor.flatMap(SimulatedQueryEditor::unfinished))
                         .or(() -> operators.stream()
                                 .flatMap(operator -> operator.unfinished().stream())
                                 .findFirst());

@@ -302,6 +302,10 @@ abstract class CommandChecks {
         assertThat(run(apply))
                 .matches(ran ->
                         ran.exitCode() == CommandFailure.REFUSED && ran.out().equals("differs   a\nremoved   b\n"));
+        assertThat(run("query", "apply", folder.toString(), ada, "--replace", "--dry-run")
+                        .out())
+                .isEqualTo("replaced  a\n");
+        assertThat(run("query", "show", "a").out()).contains("window   1m");
         assertThat(run("query", "apply", folder.toString(), ada, "--replace").out())
                 .isEqualTo("replaced  a\n");
         assertThat(run("query", "rm", "a").exitCode()).isZero();

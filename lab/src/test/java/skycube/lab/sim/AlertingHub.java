@@ -19,6 +19,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QueryHistory;
 import skycube.hub.model.SiteShares;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.VirtualTimeScheduler;
@@ -234,6 +235,11 @@ final class AlertingHub {
         @Override
         public SortedMap<String, QueryDefinition> queries() {
             return real.queries();
+        }
+
+        @Override
+        public QueryHistory historyOf(QueryDefinition query) {
+            return real.historyOf(query);
         }
 
         @Override

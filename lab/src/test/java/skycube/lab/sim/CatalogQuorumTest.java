@@ -228,6 +228,7 @@ class CatalogQuorumTest {
                     .register(
                             request(name),
                             allowsOne,
+                            _ -> false,
                             hubs.machine(EAST).machine().now());
         });
         hubs.run(5);

@@ -119,6 +119,12 @@ final class SimulatedSqlClient implements HubThreadCaller {
                         .toList()));
     }
 
+    RegistrationResult replace(QueryRequest uncut) throws InterruptedException {
+        QueryRequest request = uncut.withCut(
+                standing.prepare(uncut.sql(), ReaderScope.EVERYTHING).stored());
+        return await(0, (it, now) -> it.register(request, () -> {}, _ -> true, now));
+    }
+
     LookupChangeResult putLookup(String name, String csv) {
         byte[] content = LookupTable.encode(csv.getBytes(StandardCharsets.UTF_8));
         return await(0, (it, now) -> it.putLookup(name, content, "test", 10_000, now));
@@ -126,7 +132,7 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     /** @param after a revision, or null */
     Answer read(String name, long start, String after) throws InterruptedException {
-        QueryDefinition query = hub.definition(name)
+        QueryDefinition query = hub.definitionAt(name, start)
                 .orElseThrow(() -> new UnansweredException(UnansweredException.Reason.NOT_FOUND, name));
         return standing.answer(_ -> query, start, after);
     }

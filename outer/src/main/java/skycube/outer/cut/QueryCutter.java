@@ -59,7 +59,11 @@ public final class QueryCutter {
             OptionalLong to,
             String timeCondition,
             KeyFilter keyFilter,
-            boolean wantsOnlyFinals) {}
+            boolean wantsOnlyFinals) {
+        public TableUse withKeyFilter(KeyFilter other) {
+            return new TableUse(name, table, from, to, timeCondition, other, wantsOnlyFinals);
+        }
+    }
 
     private static final int MAX_CHARACTERS = 65_536;
     private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");

@@ -73,11 +73,11 @@ final class AnswersScan implements WindowTable.Scan {
         memory = standing.scanMemory();
     }
 
-    /** Finds the windows that start before {@code to}, and have begun at that time. */
-    void find(WindowSeries windows, long to, long time) throws InterruptedException {
+    /** Finds the windows that start before {@code to} and before the definition's end, and have begun at that time. */
+    void find(WindowSeries windows, long to, long until, long time) throws InterruptedException {
         standing.requireSoundCut(query);
         isFinal = to <= time;
-        long end = Math.min(to, time + 1);
+        long end = Math.min(Math.min(to, until), time + 1);
         var archiver = new OuterFinalsArchiver(hub, standing);
         List<StoredHistory> parts = archiver.partsOf(query);
         LongList starts = findStored(parts, windows, end);
@@ -85,7 +85,7 @@ final class AnswersScan implements WindowTable.Scan {
             for (long hour : hours) {
                 memory.archiving().lockInterruptibly();
                 try {
-                    archiver.archive(query, parts, hour);
+                    archiver.archive(query, until, parts, hour);
                 } finally {
                     memory.archiving().unlock();
                 }

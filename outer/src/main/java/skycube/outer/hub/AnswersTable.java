@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import skycube.cube.WindowSeries;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
 import skycube.outer.WindowTable;
@@ -22,14 +23,23 @@ public final class AnswersTable implements WindowTable {
 
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
-    private final QueryDefinition query;
-    private final AnswersLayout layout;
+    private final List<DefinitionPeriod> periods;
 
-    public AnswersTable(HubThreadCaller hub, StandingAnswerService standing, QueryDefinition query) {
+    /** One for each period. */
+    private final List<AnswersLayout> layouts;
+
+    private final HistoryLayout layout;
+
+    /** @param periods those of one query, the oldest first */
+    public AnswersTable(HubThreadCaller hub, StandingAnswerService standing, List<DefinitionPeriod> periods) {
         this.hub = hub;
         this.standing = standing;
-        this.query = query;
-        layout = new AnswersLayout(standing.cutOf(query).columns());
+        this.periods = periods;
+        layouts = periods.stream()
+                .map(period ->
+                        new AnswersLayout(standing.cutOf(period.definition()).columns()))
+                .toList();
+        layout = new HistoryLayout(layouts);
     }
 
     /** A query's name may have capitals, which SQL ignores unless that leaves two to choose from. */
@@ -39,7 +49,9 @@ public final class AnswersTable implements WindowTable {
                 : hub.ask((it, _) -> it.definition(name.name()).or(() -> onlyOneCalled(name.name(), it.definitions())))
                         .filter(scope::includes)
                         .or(() -> noQueryCalled(name.name(), scope))
-                        .map(query -> new AnswersTable(hub, standing, query));
+                        .map(query -> hub.ask((it, _) -> it.historyOf(query)).periods())
+                        .filter(periods -> !periods.isEmpty())
+                        .map(periods -> new AnswersTable(hub, standing, periods));
     }
 
     /** To a reader with a condition, another's query is not found, just as by every other route. */
@@ -64,7 +76,13 @@ public final class AnswersTable implements WindowTable {
 
     @Override
     public Map<String, Long> timeColumns() {
-        return Map.of("window_start", 0L, "window_end", query.windows().length());
+        List<Long> lengths = periods.stream()
+                .map(period -> period.definition().windows().length())
+                .distinct()
+                .toList();
+        return lengths.size() == 1
+                ? Map.of("window_start", 0L, "window_end", lengths.getFirst())
+                : Map.of("window_start", 0L);
     }
 
     @Override
@@ -80,19 +98,41 @@ public final class AnswersTable implements WindowTable {
     /** A window that has expired or cannot be had is an error, since a sum would silently lack it. Without {@code from}, the table begins after the expired ones. */
     @Override
     public Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to) throws InterruptedException {
-        long keptMillis = query.options().keepMillis().orElseGet(() -> hub.ask(Hub::finalsKeptMillis));
+        long fleetMillis = hub.ask(Hub::finalsKeptMillis);
         long time = hub.ask(Hub::time);
-        WindowSeries all = query.windows();
-        WindowSeries windows = from.isPresent()
-                ? all.startingFrom(from.getAsLong())
-                : query.createdAt() + keptMillis > time ? all : all.endingAfter(time - keptMillis);
-        var scan = new AnswersScan(hub, standing, query, layout, use);
+        long end = to.orElse(Long.MAX_VALUE);
+        var whole = new HistoryScan(use.name(), columns(), end <= time);
         try {
-            scan.find(windows, to.orElse(Long.MAX_VALUE), time);
+            for (int place = 0; place < periods.size(); place++) {
+                DefinitionPeriod period = periods.get(place);
+                WindowSeries windows = from.isPresent()
+                        ? period.definition().windows().startingFrom(from.getAsLong())
+                        : keptWindows(period, fleetMillis, time);
+                if (windows.first() < Math.min(end, period.until())) {
+                    AnswersLayout own = layouts.get(place);
+                    var scan = new AnswersScan(
+                            hub,
+                            standing,
+                            period.definition(),
+                            own,
+                            use.withKeyFilter(layout.filterFor(own, use.keyFilter())));
+                    whole.add(scan, layout.placesIn(own));
+                    scan.find(windows, end, period.until(), time);
+                }
+            }
         } catch (InterruptedException | RuntimeException e) {
-            scan.close();
+            whole.close();
             throw e;
         }
-        return scan;
+        return whole;
+    }
+
+    private static WindowSeries keptWindows(DefinitionPeriod period, long fleetMillis, long time) {
+        long keptMillis = period.keep(fleetMillis).orElse(fleetMillis);
+        QueryDefinition query = period.definition();
+        return query.windows()
+                .endingAfter(Math.max(
+                        period.expiredBeforeEdits(fleetMillis),
+                        query.createdAt() + keptMillis > time ? 0 : time - keptMillis));
     }
 }

@@ -22,6 +22,7 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.stored.StoredWindows;
 import skycube.hub.model.Answer;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Rows;
 import skycube.wire.QueryDefinition;
@@ -55,10 +56,10 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
         return parts.size() == query.parts().size() ? parts : List.of();
     }
 
-    /** Copies those of the query's finals that end in that hour and are in no archive yet. */
-    void archive(QueryDefinition query, List<StoredHistory> parts, long hour) throws InterruptedException {
+    /** Copies those of the query's finals that start before {@code until}, end in that hour and are in no archive yet. */
+    void archive(QueryDefinition query, long until, List<StoredHistory> parts, long hour) throws InterruptedException {
         WindowSeries windows = query.windows().endingAfter(hour * FinalAnswerStore.HOUR_MILLIS - 1);
-        long end = (hour + 1) * FinalAnswerStore.HOUR_MILLIS - windows.length();
+        long end = Math.min(until, (hour + 1) * FinalAnswerStore.HOUR_MILLIS - windows.length());
         StoredHistory whole = StoredHistory.derivedFrom(parts);
         var missing = new ArrayList<Span>();
         var _ = whole.find(windows, end, KeyFilter.ALL, missing::add);
@@ -91,9 +92,10 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
 
     private void archiveAll(long hour) throws InterruptedException {
         try {
-            for (QueryDefinition query : hub.ask((it, _) -> it.definitions()).values()) {
-                if (query.hasOuterSql()) {
-                    tryToArchive(query, hour);
+            for (DefinitionPeriod period :
+                    hub.ask((it, _) -> it.histories()).periods().toList()) {
+                if (period.definition().hasOuterSql()) {
+                    tryToArchive(period, hour);
                 }
             }
         } catch (RuntimeException e) {
@@ -101,10 +103,11 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
         }
     }
 
-    private void tryToArchive(QueryDefinition query, long hour) throws InterruptedException {
+    private void tryToArchive(DefinitionPeriod period, long hour) throws InterruptedException {
+        QueryDefinition query = period.definition();
         try {
             if (partsOf(query) instanceof List<StoredHistory> parts && !parts.isEmpty()) {
-                archive(query, parts, hour);
+                archive(query, period.until(), parts, hour);
             }
         } catch (RuntimeException e) {
             LOG.debug("An hour's finals of {} are left to their first reader to archive", query.name(), e);

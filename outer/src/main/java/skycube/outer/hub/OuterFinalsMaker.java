@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.model.Answer;
+import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.wire.QueryDefinition;
 
@@ -33,14 +35,12 @@ public final class OuterFinalsMaker {
     private final BlockingDeque<NewFinal> waiting = new LinkedBlockingDeque<>(MAX_WAITING);
     private final StandingAnswerService standing;
     private final DerivedResultStore finals;
-    private final Supplier<? extends Map<String, QueryDefinition>> catalog;
-    private Map<String, QueryDefinition> indexed = Map.of();
+    private final Supplier<QueryHistories> catalog;
+    private QueryHistories indexed = QueryHistories.EMPTY;
     private Map<Long, List<CompiledQuery>> byPlan = Map.of();
 
     private OuterFinalsMaker(
-            StandingAnswerService standing,
-            DerivedResultStore finals,
-            Supplier<? extends Map<String, QueryDefinition>> catalog) {
+            StandingAnswerService standing, DerivedResultStore finals, Supplier<QueryHistories> catalog) {
         this.standing = standing;
         this.finals = finals;
         this.catalog = catalog;
@@ -48,9 +48,7 @@ public final class OuterFinalsMaker {
 
     /** @param catalog it gives the same object until the standing queries change */
     public static void start(
-            StandingAnswerService standing,
-            DerivedResultStore finals,
-            Supplier<? extends Map<String, QueryDefinition>> catalog) {
+            StandingAnswerService standing, DerivedResultStore finals, Supplier<QueryHistories> catalog) {
         var maker = new OuterFinalsMaker(standing, finals, catalog);
         finals.onNewFinal((window, plan) -> maker.add(new NewFinal(plan, window)));
         Thread.ofPlatform().name("outer-finals").daemon().start(maker::work);
@@ -86,7 +84,11 @@ public final class OuterFinalsMaker {
                     .flatMap(plan ->
                             finals.finalOf(SlidingPanePolicy.planFor(query.definition(), plan), window).stream())
                     .toList();
-            if (query.definition().windows().has(window)
+            if (indexed.of(query.definition().queryId())
+                                    .definitionAt(window.start())
+                                    .id()
+                            == query.definition().id()
+                    && query.definition().windows().has(window)
                     && parts.size() == query.plans().size()) {
                 // Only the hub's own thread can say which sites are written off, and several parts must agree on that.
                 var _ = parts.size() == 1
@@ -103,11 +105,13 @@ public final class OuterFinalsMaker {
 
     @SuppressWarnings("ReferenceEquality")
     private void updateIndex() {
-        Map<String, QueryDefinition> present = catalog.get();
+        QueryHistories present = catalog.get();
         if (present != indexed) {
             indexed = present;
             byPlan = new HashMap<>();
-            present.values().stream()
+            present.periods()
+                    .filter(period -> !period.isSettled())
+                    .map(DefinitionPeriod::definition)
                     .filter(QueryDefinition::hasOuterSql)
                     .map(standing::compile)
                     .forEach(query -> query.plans()

@@ -246,6 +246,11 @@ final class OuterFollower {
         }
 
         @Override
+        public void onReplaced() {
+            follower.onReplaced();
+        }
+
+        @Override
         public void onEnd() {
             end(follower::onEnd);
         }

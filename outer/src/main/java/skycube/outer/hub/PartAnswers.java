@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Hub;
@@ -19,9 +21,10 @@ record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
     static CompletableFuture<PartAnswers> read(
             Hub hub, QueryDefinition query, long start, @Nullable String after, Now now) {
         var parts = new ArrayList<CompletableFuture<AnswerReply>>();
+        String fitted = fitted(hub, query, after);
         try {
             for (QueryDefinition part : query.parts()) {
-                parts.add(hub.answerOfPart(part, start, revisionOf(parts.size(), query, after), now));
+                parts.add(hub.answerOfPart(part, start, revisionOf(parts.size(), query, fitted), now));
             }
         } catch (IllegalArgumentException e) {
             if (after == null) {
@@ -47,6 +50,20 @@ record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
             throw new IllegalArgumentException("that is not the revision of an answer of this query");
         }
         return revisions.get(part);
+    }
+
+    /**
+     * A reader of a query that has been replaced may bring the revision of another definition, which has another number of parts. This gives one for
+     * each part of that definition.
+     */
+    static @Nullable String fitted(Hub hub, QueryDefinition query, @Nullable String whole) {
+        if (whole == null || hub.historyOf(query).periods().size() < 2) {
+            return whole;
+        }
+        String[] revisions = whole.split(Pattern.quote(OuterSqlRunner.BETWEEN_REVISIONS), -1);
+        return IntStream.range(0, query.parts().size())
+                .mapToObj(part -> revisions[Math.min(part, revisions.length - 1)])
+                .collect(Collectors.joining(OuterSqlRunner.BETWEEN_REVISIONS));
     }
 
     /** @throws UnansweredException if a part has none */

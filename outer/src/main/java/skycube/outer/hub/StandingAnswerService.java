@@ -237,11 +237,12 @@ public final class StandingAnswerService {
      */
     public boolean follow(
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
-        Optional<QueryDefinition> query =
-                it.definition(name).filter(known -> known.hasOuterSql() || !oldCuts.isKnownToBeSound(known));
-        return query.isEmpty()
-                ? it.follow(name, from, after, follower, now)
-                : new OuterFollower(this, hub, query.get(), after, follower, it.time(now)).follow(it, from);
+        return it.follow(name, from, follower, (query, start, one) -> {
+            String seen = PartAnswers.fitted(it, query, after);
+            return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
+                    ? new OuterFollower(this, hub, query, seen, one, it.time(now)).follow(it, start)
+                    : it.followPart(query, start, seen, one);
+        });
     }
 
     /** The query's answer from those of its parts. */

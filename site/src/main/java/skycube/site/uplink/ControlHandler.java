@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.site.CatalogAndVoteLog;
 import skycube.wire.Catalog;
@@ -28,7 +29,40 @@ final class ControlHandler {
 
     private static final long VOTE_LIFE_MILLIS = 10_000;
 
-    private record OpenVote(CompletableFuture<VoteReply> reply, BiConsumer<Message, Now> replyTo, long since) {}
+    private static final class OpenVote {
+        final VoteRequest request;
+        final CompletableFuture<VoteReply> reply;
+        final Session askedOn;
+        final BiConsumer<Message, Now> replyTo;
+        final long since;
+
+        /** What the hub must have stored before it gets the reply. It is found once, when the log has voted. */
+        @Nullable
+        List<Catalog.Entry> owed;
+
+        OpenVote(
+                VoteRequest request,
+                CompletableFuture<VoteReply> reply,
+                Session askedOn,
+                BiConsumer<Message, Now> replyTo,
+                long since) {
+            this.request = request;
+            this.reply = reply;
+            this.askedOn = askedOn;
+            this.replyTo = replyTo;
+            this.since = since;
+        }
+
+        /** See {@link Session#unconfirmedReplacementsOf}. */
+        boolean awaitsHub(Catalog catalog) {
+            if (owed == null) {
+                boolean claimsFinals = request instanceof VoteRequest.Claim claim
+                        && !claim.claims().isEmpty();
+                owed = claimsFinals ? askedOn.unconfirmedReplacementsOf(catalog) : List.of();
+            }
+            return !owed.stream().allMatch(askedOn::peerHasStored);
+        }
+    }
 
     private final CatalogAndVoteLog log;
     private final Predicate<Catalog.Entry> mayStore;
@@ -45,15 +79,15 @@ final class ControlHandler {
         this.mayStore = mayStore;
     }
 
-    void onRequest(VoteRequest request, BiConsumer<Message, Now> replyTo, Now now) {
+    void onRequest(VoteRequest request, Session askedOn, BiConsumer<Message, Now> replyTo, Now now) {
         if (votes.size() < MAX_OPEN_VOTES) {
-            votes.add(new OpenVote(log.vote(request), replyTo, now.elapsed()));
+            votes.add(new OpenVote(request, log.vote(request), askedOn, replyTo, now.elapsed()));
         }
     }
 
     void sendVotes(Now now) {
         votes.removeIf(vote -> {
-            if (!vote.reply.isDone()) {
+            if (!vote.reply.isDone() || vote.awaitsHub(log.catalog())) {
                 return now.since(vote.since) > VOTE_LIFE_MILLIS;
             }
             if (!vote.reply.isCompletedExceptionally()) {
@@ -86,7 +120,8 @@ final class ControlHandler {
         for (Session session : sessions) {
             session.confirm(catalog, now);
             unstored.addAll(session.unstored());
-            session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
+            boolean holdsUpVote = votes.stream().anyMatch(vote -> vote.askedOn == session && vote.owed != null);
+            session.offer(catalog, holdsUpVote || now.since(catalogChangedAt) >= ECHO_MILLIS, now);
         }
         remember(
                 unstored.stream()

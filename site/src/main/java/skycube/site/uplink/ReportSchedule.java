@@ -103,7 +103,7 @@ final class ReportSchedule {
 
     /** Whether its open windows are reported only together with a seal. */
     boolean waitsForSeals() {
-        return pace == ReportPace.AT_SEALS;
+        return pace.compareTo(ReportPace.AT_SEALS) >= 0;
     }
 
     /** Whether the refresh that is due only has to move the cube's increments into the outboxes. */

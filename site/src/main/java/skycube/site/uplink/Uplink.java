@@ -339,14 +339,14 @@ public final class Uplink implements Endpoint {
             }
             case Watched change -> chains.onWatched(session, change);
             case CatalogMessage.Unproved(var digests) -> control.onUnproved(digests);
-            case FleetMessage.ToVoter(var request) -> control.onRequest(request, hubConnection::sendVote, now);
+            case FleetMessage.ToVoter(var request) -> control.onRequest(request, session, hubConnection::sendVote, now);
             case FrameMessage.LogWentBack(long lostSeal) -> restoredLog.onLogWentBack(hubConnection.hub(), lostSeal);
             case FrameMessage.LogLacksRecords(long from) -> restoredLog.onLogLacksRecords(from);
             case FrameMessage.StartWitnessed witnessed -> restoredLog.onStartWitnessed(witnessed);
             case SessionMessage.Refused(String reason) -> hubConnection.onRefused(reason, now);
             case Relayed(String site, FleetMessage.ToVoter(var request)) ->
                 control.onRequest(
-                        request, (vote, later) -> hubConnection.sendVote(new Relayed(site, vote), later), now);
+                        request, session, (vote, later) -> hubConnection.sendVote(new Relayed(site, vote), later), now);
             case Relayed(var _, Message.ToSite inner) ->
                 hubConnections.stream()
                         .filter(other -> other != hubConnection)

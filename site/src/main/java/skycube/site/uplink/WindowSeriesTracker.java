@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Now;
+import skycube.cube.ReportPace;
 import skycube.cube.Span;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
@@ -38,6 +39,7 @@ final class WindowSeriesTracker {
 
     void demand(List<ViewDemand> demands) {
         demanded = demands.stream()
+                .filter(demand -> demand.pace() != ReportPace.ON_REQUEST)
                 .sorted(Comparator.comparingLong(demand -> demand.windows().first()))
                 .toList();
         dropUndemanded();

@@ -19,6 +19,7 @@ import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
 import skycube.cube.RangeSplit;
+import skycube.cube.ReportPace;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
@@ -249,9 +250,12 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     public void keepFor(List<ViewDemand> wanted) {
         List<ViewDemand> demands =
                 wanted.stream().filter(demand -> !demand.view().listsRecords()).toList();
+        List<ViewDemand> running = demands.stream()
+                .filter(demand -> demand.pace() != ReportPace.ON_REQUEST)
+                .toList();
         keep(
-                demands.stream().map(ViewDemand::view).collect(Collectors.toSet()),
-                demands.stream()
+                running.stream().map(ViewDemand::view).collect(Collectors.toSet()),
+                running.stream()
                         .filter(demand -> demand.windows().length() > SHORT_WINDOW_MILLIS)
                         .map(ViewDemand::view)
                         .collect(Collectors.toSet()));

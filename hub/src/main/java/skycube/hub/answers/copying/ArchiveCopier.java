@@ -141,9 +141,7 @@ final class ArchiveCopier {
         ArchiveTransfer.Adoption adoption =
                 transfer.adopt(hour, request.plan(), bytes, (window, heading) -> isWanted(sharedPlan, window, heading));
         for (Span window : adoption.windows()) {
-            sharedPlan.queries().stream()
-                    .filter(query -> query.windows().has(window))
-                    .forEach(query -> query.holdFinal(window));
+            sharedPlan.queries().stream().filter(query -> query.has(window)).forEach(query -> query.holdFinal(window));
             finals.derived().announce(request.plan(), window);
         }
         if (adoption.hasNext()) {
@@ -161,7 +159,7 @@ final class ArchiveCopier {
     }
 
     private static boolean owns(LiveQueryState query, Span window) {
-        return !query.definition().isLookBack() && query.windows().has(window);
+        return !query.definition().isLookBack() && query.has(window);
     }
 
     private void askForNextHour(Now now) {

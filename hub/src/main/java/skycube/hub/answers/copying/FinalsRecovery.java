@@ -54,7 +54,7 @@ public final class FinalsRecovery {
         Walk(LiveQueryState query, WindowSeries windows, long time) {
             this.query = query;
             this.windows = windows;
-            newest = windows.endingAfter(time).first() - windows.slide();
+            newest = query.lastEndedBy(time);
         }
 
         boolean isOver() {
@@ -216,7 +216,9 @@ public final class FinalsRecovery {
     /** A hub that has missed less than an hour has missed no whole archive. */
     private void askForArchives(Walk walk) {
         WindowSeries windows = walk.windows;
-        if (begunOn != null && (isKnownToLack || walk.newest - windows.first() > FinalAnswerStore.HOUR_MILLIS)) {
+        if (begunOn != null
+                && !walk.isOver()
+                && (isKnownToLack || walk.newest - windows.first() > FinalAnswerStore.HOUR_MILLIS)) {
             archives.add(walk.query.sharedPlan(), windows.window(windows.first()), windows.window(walk.newest));
         }
     }

@@ -36,6 +36,7 @@ public record Hold(Reason reason, List<String> sites) {
         FLEET_UNSURE(Until.KNOWLEDGE, "this hub may have missed a change of the fleet"),
         EARLIER_FINAL_POSSIBLE(Until.KNOWLEDGE, "a hub may have made that window final before a write-off or a loss"),
         HISTORY_DISPUTED(Until.KNOWLEDGE, "the hubs may have counted different histories of a site's log"),
+        DEFINITION_UNDECIDED(Until.KNOWLEDGE, "a replacement of the query has yet to be confirmed or withdrawn"),
         REGION_UNDECIDED(Until.VOTE, "a site's region in that window may yet change"),
         CLAIM_OVERDUE(Until.VOTE, "a quorum of the sites has yet to record the claim to that window"),
 

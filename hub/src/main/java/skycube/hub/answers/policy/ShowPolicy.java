@@ -39,6 +39,9 @@ public final class ShowPolicy {
         if (hub.fleet().present().isDraft() || !hub.fleet().isSure()) {
             return hold(Reason.FLEET_UNSURE);
         }
+        if (window.isContested()) {
+            return hold(Reason.DEFINITION_UNDECIDED);
+        }
         if (!hub.changes().isFree(window)) {
             return hold(Reason.EARLIER_FINAL_POSSIBLE);
         }

@@ -30,6 +30,9 @@ public interface WindowFacts {
     /** Whether a query that has the window was added before that time. */
     boolean wasAskedBefore(long time);
 
+    /** Whether a proposed replacement would give the window another definition. */
+    boolean isContested();
+
     /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
     boolean mayLackReports();
 

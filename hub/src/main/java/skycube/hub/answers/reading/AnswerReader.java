@@ -70,11 +70,20 @@ public final class AnswerReader {
 
     /** From which start on the hub has made the query's finals since it started, after the newest that it copied. */
     public OptionalLong ownFinalsFrom(QueryDefinition definition) {
-        return definition.parts().stream()
-                .flatMap(part -> sharedPlans.query(part).stream())
+        return sharedPlans
+                .partsOf(definition)
                 .mapToLong(LiveQueryState::ownFinalsFrom)
                 .filter(start -> start != Long.MAX_VALUE)
                 .min();
+    }
+
+    /** The start of the definition's oldest window that may not be final. It is past the definition's end if there is none. */
+    public long neededFrom(QueryDefinition definition) {
+        return sharedPlans
+                .partsOf(definition)
+                .mapToLong(LiveQueryState::neededFrom)
+                .min()
+                .orElse(definition.windows().first());
     }
 
     public Optional<StoredHistory> storedHistory(QueryDefinition definition) {
@@ -151,6 +160,10 @@ public final class AnswerReader {
         }
         if (expiry.verdictOn(query, window).orElse(null) instanceof AnswerReply verdict) {
             return CompletableFuture.completedFuture(verdict);
+        }
+        if (!query.has(window)) {
+            return CompletableFuture.completedFuture(
+                    new AnswerReply.NotFound("that window has a later definition of the query, or has expired"));
         }
         PendingAnswer pending = query.sharedPlan().pendingAnswers().get(window);
         Optional<AnswerReply> known = pending != null ? Optional.empty() : lookUp(query, window, revision, time, now);

@@ -60,7 +60,7 @@ final class Subscription implements QueryFollower {
         sharedPlan = query.sharedPlan();
         joinedAt = from.isPresent() ? Long.MIN_VALUE : time;
         replay = query.windows().startingFrom(from.orElse(time + 1));
-        replayUpTo = time;
+        replayUpTo = Math.min(time, query.until() - 1);
         unsettled = query.windows().startingFrom(from.orElseGet(query::neededFrom));
         follower.onSettled(unsettled.first());
     }
@@ -98,7 +98,7 @@ final class Subscription implements QueryFollower {
 
     private void show(AnswerVersion shown) {
         Span window = shown.answer().window();
-        if (window.start() < from || query.hasRenounced(window)) {
+        if (window.start() < from || !query.has(window) || query.hasRenounced(window)) {
             return;
         }
         if (isWithheld(window)) {
@@ -129,7 +129,7 @@ final class Subscription implements QueryFollower {
 
     @Override
     public void extendReplay(long time) {
-        replayUpTo = Math.max(replayUpTo, time);
+        replayUpTo = Math.max(replayUpTo, Math.min(time, query.until() - 1));
     }
 
     @Override
@@ -195,7 +195,8 @@ final class Subscription implements QueryFollower {
 
     /** A window that this hub merely lacks does not count, since the other hub may supply its final answer. */
     private boolean willNeverBeShown(Span window) {
-        if (awaitsReplay(window)
+        if (!query.has(window)
+                || awaitsReplay(window)
                 || withheldFinals.contains(window.start())
                 || sharedPlan.pendingAnswers().containsKey(window)
                 || query.hasUnopened(window)) {

@@ -184,7 +184,7 @@ public final class WindowExpiry {
     private static boolean isOwedByStandingQuery(PendingAnswer pending) {
         return pending.sharedPlan().queries().stream()
                 .anyMatch(query -> !query.definition().isLookBack()
-                        && query.windows().has(pending.window())
+                        && query.has(pending.window())
                         && !query.hasGivenUp(pending.window()));
     }
 

@@ -68,7 +68,7 @@ public final class AwaitedSitesIndex {
 
     private List<LiveQueryState> standing() {
         return queries.stream()
-                .filter(query -> !query.definition().isLookBack())
+                .filter(query -> !query.definition().isLookBack() && !query.isFinished())
                 .toList();
     }
 

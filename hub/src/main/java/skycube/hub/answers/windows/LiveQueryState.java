@@ -18,6 +18,7 @@ import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.model.Answer;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QuerySuspension;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
@@ -40,12 +41,18 @@ public final class LiveQueryState {
     /** A look back lives an hour at most, and its reader may then still page through the answer. */
     private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
 
+    /** Stands for the start of the next window where there is none. */
+    private static final long NO_WINDOW = QueryDefinition.MAX_MILLIS;
+
     private final QueryDefinition definition;
     private final SharedPlan sharedPlan;
     private final WindowBacklog backlog;
     private final FinalAnswerStore finals;
     private final List<QueryFollower> subscriptions = new ArrayList<>();
     private Optional<Span> newestCopy = Optional.empty();
+
+    /** That of the whole definition, of which this may be a part. */
+    private DefinitionPeriod period;
 
     private final AnswerCache answerCache = new AnswerCache();
 
@@ -69,6 +76,7 @@ public final class LiveQueryState {
         this.definition = definition;
         this.sharedPlan = sharedPlan;
         this.finals = finals;
+        period = DefinitionPeriod.of(definition);
         backlog = sharedPlan.backlogOf(definition.windows());
         old = definition.windows().startingFrom(finalBefore);
     }
@@ -85,8 +93,50 @@ public final class LiveQueryState {
         return backlog;
     }
 
+    /** Only those before {@link #until} are the query's. */
     public WindowSeries windows() {
         return definition.windows();
+    }
+
+    /** See {@link DefinitionPeriod#until}. */
+    public long until() {
+        return period.until();
+    }
+
+    public boolean has(Span window) {
+        return period.has(window);
+    }
+
+    public boolean isReplaced() {
+        return period.isReplaced();
+    }
+
+    /** Whether it has been replaced, and owes no more finals. */
+    public boolean isFinished() {
+        return isReplaced() && neededFrom() == NO_WINDOW;
+    }
+
+    boolean isContested(Span window) {
+        return window.start() >= period.contestedFrom() && has(window);
+    }
+
+    /** Returns whether its end has moved. */
+    boolean setPeriod(DefinitionPeriod next) {
+        boolean movesEnd = next.until() != until();
+        if (movesEnd) {
+            onTimeCorrected();
+            answerCache.clear();
+        }
+        period = next;
+        return movesEnd;
+    }
+
+    /** Whether it has a final, or has given a window up, from that start on. No such window ends after that time. */
+    public boolean hasOutcomeFrom(long start, long time) {
+        return windows()
+                .startingFrom(start)
+                .begunBy(Math.min(time, until() - 1))
+                .anyMatch(this::isOver);
     }
 
     public Span firstWindow() {
@@ -108,12 +158,21 @@ public final class LiveQueryState {
 
     /** The start of the oldest window that may not be final. */
     public long neededFrom() {
-        return oldestUnfinished(_ -> true);
+        return owed(oldestUnfinished(_ -> true));
+    }
+
+    /** All its windows that start before this are final. */
+    long finalBefore() {
+        return Math.min(oldestUnfinished(_ -> true), until());
+    }
+
+    private long owed(long start) {
+        return start < until() ? start : NO_WINDOW;
     }
 
     /** The start of the oldest window for which the sites must keep what they have. */
     long keptAtSitesFrom() {
-        return oldestUnfinished(pending -> pending.suspension().isEmpty());
+        return owed(oldestUnfinished(pending -> pending.suspension().isEmpty()));
     }
 
     /** Present while any of its windows is suspended. */
@@ -133,8 +192,7 @@ public final class LiveQueryState {
     }
 
     public Stream<PendingAnswer> pendingAnswers() {
-        return sharedPlan.pendingAnswers().values().stream()
-                .filter(pending -> windows().has(pending.window()));
+        return sharedPlan.pendingAnswers().values().stream().filter(pending -> has(pending.window()));
     }
 
     private long oldestUnfinished(Predicate<PendingAnswer> counts) {
@@ -142,7 +200,7 @@ public final class LiveQueryState {
                 coming == null || old.first() < recentFrom ? old.first() : coming.first(),
                 oldestParkedFrom(windows().first()));
         for (var open : sharedPlan.pendingAnswers().entrySet()) {
-            if (windows().has(open.getKey()) && counts.test(open.getValue())) {
+            if (has(open.getKey()) && counts.test(open.getValue())) {
                 return Math.min(open.getKey().start(), unopened);
             }
         }
@@ -151,11 +209,11 @@ public final class LiveQueryState {
 
     /** How long its finals are kept. */
     public long keptMillis() {
-        return definition.options().keepMillis().orElse(sharedPlan.finalsMillis());
+        return period.keep(sharedPlan.finalsMillis()).orElse(sharedPlan.finalsMillis());
     }
 
     public boolean hasOwnKeep() {
-        return definition.options().keepMillis().isPresent();
+        return period.keep(sharedPlan.finalsMillis()).isPresent();
     }
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
@@ -170,13 +228,14 @@ public final class LiveQueryState {
 
     /** Whether that is one of its windows, and has yet to be opened or woken. */
     public boolean hasUnopened(Span window) {
-        return (old.has(window) && window.start() < recentFrom)
-                || (coming != null && coming.has(window))
-                || hasParked(window);
+        return has(window)
+                && ((old.has(window) && window.start() < recentFrom)
+                        || (coming != null && coming.has(window))
+                        || hasParked(window));
     }
 
     public boolean hasParked(Span window) {
-        return windows().has(window) && backlog.parked().has(window);
+        return has(window) && backlog.parked().has(window);
     }
 
     /** The start of its oldest parked window from that time on, or the greatest long. */
@@ -212,12 +271,14 @@ public final class LiveQueryState {
     public void openWindows(long time, long confirmedTime, long keptFrom) {
         if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
-            recentFrom = coming.first();
+            recentFrom = isReplaced()
+                    ? Math.min(coming.first(), old.startingFrom(until()).first())
+                    : coming.first();
 
             startedAt = time;
         }
         for (int opened = 0;
-                coming.first() <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
+                owed(coming.first()) <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
                 opened++) {
             if (!hasParked(coming.window(coming.first()))) {
                 open(coming.window(coming.first()));
@@ -245,12 +306,12 @@ public final class LiveQueryState {
 
     /** The start of the next window to begin, once {@link #openWindows} has run. */
     long nextStart() {
-        return requireNonNull(coming).first();
+        return owed(requireNonNull(coming).first());
     }
 
     /** Which windows are old, recent or yet to come was decided by a wrong time, so it is decided again as at a start. */
     void onTimeCorrected() {
-        old = old.startingFrom(neededFrom());
+        old = old.startingFrom(finalBefore());
         coming = null;
         recentFrom = Long.MAX_VALUE;
     }
@@ -288,7 +349,7 @@ public final class LiveQueryState {
     /** @param sealed the time by which windows expire */
     public StoredHistory storedHistory(long sealed) {
         long createdAt = definition.createdAt();
-        long expired = Math.max(expiredBy, keepsAllAt(sealed) ? Long.MIN_VALUE : sealed - keptMillis());
+        long expired = Math.max(expiredBy(), keepsAllAt(sealed) ? Long.MIN_VALUE : sealed - keptMillis());
         long heldUntil = createdAt + keptMillis();
         Plan plan = sharedPlan.plan();
         return new StoredHistory(
@@ -306,7 +367,7 @@ public final class LiveQueryState {
     }
 
     public long expiredBy() {
-        return expiredBy;
+        return Math.max(expiredBy, period.expiredBeforeEdits(sharedPlan.finalsMillis()));
     }
 
     /**
@@ -314,7 +375,7 @@ public final class LiveQueryState {
      * answer can differ from one that this query has shown, as after a write-off.
      */
     public boolean hasRenounced(Span window) {
-        return window.end() <= expiredBy || hasGivenUp(window);
+        return window.end() <= expiredBy() || hasGivenUp(window);
     }
 
     /** Null if the window is final or given up. */
@@ -375,6 +436,11 @@ public final class LiveQueryState {
         subscriptions.forEach(subscription -> subscription.follower().onDisconnect());
     }
 
+    void announceReplacement() {
+        List.copyOf(subscriptions)
+                .forEach(subscription -> subscription.follower().onReplaced());
+    }
+
     void end() {
         subscriptions.forEach(subscription -> subscription.follower().onEnd());
         subscriptions.clear();
@@ -385,8 +451,15 @@ public final class LiveQueryState {
         return finals.has(sharedPlan.plan().fingerprint(), window) || hasGivenUp(window);
     }
 
+    /** The start of its last window that has ended by that time. It is before its first if none has. */
+    public long lastEndedBy(long time) {
+        long next = windows().endingAfter(time).first();
+        return (next < until() ? next : windows().startingFrom(until()).first())
+                - windows().slide();
+    }
+
     public Optional<Answer> newestFinal(long time) {
-        long newest = windows().endingAfter(time).first() - windows().slide();
+        long newest = lastEndedBy(time);
         return LongStream.iterate(
                         newest,
                         start -> start >= windows().first(),

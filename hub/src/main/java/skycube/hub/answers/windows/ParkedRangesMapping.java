@@ -40,7 +40,7 @@ final class ParkedRangesMapping {
                 .filter(range -> isStored && !range.isWanted())
                 .map(range -> mapped(range, number -> placeByNumber[number]))
                 .toList();
-        return new QueryProgress(query.neededFrom(), true, isInheritor, fleetDigest, ranges);
+        return new QueryProgress(query.finalBefore(), true, isInheritor, fleetDigest, ranges);
     }
 
     void restore(QueryProgress progress, ParkedRanges into) {

@@ -104,6 +104,11 @@ public final class PendingAnswer implements WindowFacts {
         return sharedPlan.wasAskedBefore(window, time);
     }
 
+    @Override
+    public boolean isContested() {
+        return sharedPlan.isContested(window);
+    }
+
     public WindowId windowId() {
         return new WindowId(sharedPlan.view(window), window);
     }

@@ -2,6 +2,7 @@ package skycube.hub.answers.windows;
 
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.answers.policy.WindowSites;
 import skycube.hub.answers.revisions.AnswerVersion;
@@ -69,10 +70,10 @@ public final class PlanWatch {
     boolean awaitsSites(WindowSites sites) {
         boolean isOwedAllGroups = plan.plan().listsAll()
                 && !plan.hasPercentiles()
-                && plan.queries().stream().anyMatch(query -> !query.definition().bounded());
+                && unfinished().anyMatch(query -> !query.definition().bounded());
         // A view that is watched for another query is not slowed, but goes by that query's refresh.
         long owedUpTo = wokeAt
-                - plan.queries().stream()
+                - unfinished()
                         .mapToLong(query -> query.definition().refreshMillis())
                         .min()
                         .orElse(0);
@@ -104,8 +105,11 @@ public final class PlanWatch {
         return !site.isComplete() && site.cutAt() < elapsed && !sites.open().mustBeAsked(site.site());
     }
 
+    private Stream<LiveQueryState> unfinished() {
+        return plan.queries().stream().filter(query -> !query.isFinished());
+    }
+
     private boolean isOnDemand() {
-        return plan.queries().stream()
-                .allMatch(query -> query.definition().options().onDemand());
+        return unfinished().allMatch(query -> query.definition().options().onDemand());
     }
 }

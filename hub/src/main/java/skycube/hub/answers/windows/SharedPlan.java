@@ -28,6 +28,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
@@ -57,6 +58,7 @@ public final class SharedPlan {
     private final SiteSelection.Pool selections;
 
     private final List<LiveQueryState> queries = new ArrayList<>();
+    private final Set<LiveQueryState> contested = new HashSet<>(0);
     private final Set<LiveQueryState> followed = new LinkedHashSet<>();
     private final Map<Rhythm, WindowBacklog> backlogs = new LinkedHashMap<>(2);
     private final NavigableMap<Span, PendingAnswer> pendingAnswers = new TreeMap<>();
@@ -261,9 +263,7 @@ public final class SharedPlan {
 
     /** Whether a query that has that window was added before that time. */
     boolean wasAskedBefore(Span window, long time) {
-        return queries.stream()
-                .anyMatch(query ->
-                        query.definition().createdAt() < time && query.windows().has(window));
+        return queries.stream().anyMatch(query -> query.definition().createdAt() < time && query.has(window));
     }
 
     public boolean hasLoss(String site, Span window) {
@@ -336,8 +336,34 @@ public final class SharedPlan {
 
     void remove(LiveQueryState query) {
         queries.remove(query);
+        contested.remove(query);
         query.backlog().remove(query);
         backlogs.values().removeIf(backlog -> !backlog.hasQueries());
+    }
+
+    /** Returns whether the query's end has moved. */
+    boolean setPeriod(LiveQueryState query, DefinitionPeriod period) {
+        contested.remove(query);
+        if (period.contestedFrom() < period.until()) {
+            contested.add(query);
+        }
+        nextStart = Long.MIN_VALUE;
+        wake();
+        return query.setPeriod(period);
+    }
+
+    /** Whether a proposed replacement would take that window from one of its queries. */
+    boolean isContested(Span window) {
+        return !contested.isEmpty() && contested.stream().anyMatch(query -> query.isContested(window));
+    }
+
+    /** Closes the open windows that none of its queries has any more. */
+    void dropUnwanted(AnswerReply reason) {
+        for (PendingAnswer pending : List.copyOf(pendingAnswers.values())) {
+            if (queries.stream().noneMatch(query -> query.has(pending.window()))) {
+                pending.drop(reason);
+            }
+        }
     }
 
     public Collection<WindowBacklog> backlogs() {
@@ -493,19 +519,17 @@ public final class SharedPlan {
 
     /** Whether no query would still give that window's final answer. */
     public boolean hasExpired(Span window, long time) {
-        return queries.stream()
-                .filter(query -> query.windows().has(window))
-                .allMatch(query -> query.expiresAt(window) <= time);
+        return queries.stream().filter(query -> query.has(window)).allMatch(query -> query.expiresAt(window) <= time);
     }
 
     public boolean isTooOldToRecover(Span window, long time) {
         return queries.stream()
-                .filter(query -> query.windows().has(window))
+                .filter(query -> query.has(window))
                 .allMatch(query -> query.isTooOldToRecover(window, time));
     }
 
     void onGivenUp(Span window) {
-        queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.giveUp(window));
+        queries.stream().filter(query -> query.has(window)).forEach(query -> query.giveUp(window));
     }
 
     /** Has the {@code AnswerScheduler} visit it in the next round. */
@@ -523,7 +547,7 @@ public final class SharedPlan {
 
     public boolean isFollowed(Span window) {
         for (LiveQueryState query : followed) {
-            if (query.windows().has(window)) {
+            if (query.has(window)) {
                 return true;
             }
         }
@@ -532,7 +556,7 @@ public final class SharedPlan {
 
     /** See {@code AnswerFollower.needsEveryPosition}. */
     public boolean isFollowedForPositions(Span window) {
-        return followed.stream().anyMatch(query -> query.windows().has(window) && query.hasFollowerOfPositions());
+        return followed.stream().anyMatch(query -> query.has(window) && query.hasFollowerOfPositions());
     }
 
     /** Thousands of queries may share a plan, and showing an answer concerns only those that are followed. */
@@ -546,7 +570,7 @@ public final class SharedPlan {
     /** Readers of that window must go by its pending answer from now on. */
     void withdraw(Span window) {
         queries.stream()
-                .filter(query -> query.windows().has(window))
+                .filter(query -> query.has(window))
                 .forEach(query -> query.answerCache().remove(window.start()));
     }
 
@@ -555,7 +579,7 @@ public final class SharedPlan {
         wake();
         if (isCopied) {
             backlogs().forEach(backlog -> backlog.forget(window));
-            queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.onCopied(window));
+            queries.stream().filter(query -> query.has(window)).forEach(query -> query.onCopied(window));
         }
     }
 
@@ -570,7 +594,7 @@ public final class SharedPlan {
 
     public void publish(AnswerVersion shown) {
         List<LiveQueryState> concerned = followed.stream()
-                .filter(query -> query.windows().has(shown.answer().window()))
+                .filter(query -> query.has(shown.answer().window()))
                 .toList();
         concerned.stream()
                 .filter(query -> !query.hasRenounced(shown.answer().window()))

@@ -30,6 +30,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.BundleIndex;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
@@ -75,6 +76,9 @@ public final class SharedPlans implements KnownViews {
 
     /** See {@link SharedPlan#unconfirmedInheritors}. */
     private final Set<LiveQueryState> inheritors = new LinkedHashSet<>();
+
+    /** By the id of each of their parts, the periods of the definitions that have been replaced or may be. */
+    private final Map<Long, DefinitionPeriod> periods = new HashMap<>();
 
     private final Set<Long> shrunkViews = new HashSet<>();
     private final SiteNumbers siteNumbers;
@@ -166,7 +170,9 @@ public final class SharedPlans implements KnownViews {
     @Override
     public int queriesOf(long view) {
         return ofView(view).stream()
-                .mapToInt(sharedPlan -> sharedPlan.queries().size())
+                .mapToInt(sharedPlan -> (int) sharedPlan.queries().stream()
+                        .filter(query -> !query.isReplaced())
+                        .count())
                 .sum();
     }
 
@@ -183,6 +189,7 @@ public final class SharedPlans implements KnownViews {
     /** The members of a bundle count as one. */
     public int views() {
         return (int) all().stream()
+                .filter(plan -> plan.queries().stream().anyMatch(query -> !query.isReplaced()))
                 .map(plan -> plan.reportedViews().newestId())
                 .distinct()
                 .count();
@@ -190,6 +197,11 @@ public final class SharedPlans implements KnownViews {
 
     public Optional<LiveQueryState> query(QueryDefinition definition) {
         return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    /** The states of those of the definition's parts that this hub can compile. */
+    public Stream<LiveQueryState> partsOf(QueryDefinition whole) {
+        return whole.parts().stream().flatMap(part -> query(part).stream());
     }
 
     /** Empty if this hub cannot compile that query. */
@@ -202,8 +214,7 @@ public final class SharedPlans implements KnownViews {
 
     /** The views of all that query's parts. Any thread may ask. */
     public String viewTextOf(QueryDefinition whole) {
-        return whole.parts().stream()
-                .flatMap(part -> query(part).stream())
+        return partsOf(whole)
                 .map(query -> query.sharedPlan().viewText())
                 .distinct()
                 .collect(Collectors.joining("; "));
@@ -211,7 +222,7 @@ public final class SharedPlans implements KnownViews {
 
     public Stream<View> viewsOfQueries(Predicate<QueryDefinition> kind) {
         return queries().stream()
-                .filter(query -> kind.test(query.definition()))
+                .filter(query -> !query.isReplaced() && kind.test(query.definition()))
                 .map(query -> query.sharedPlan().plan().view());
     }
 
@@ -219,6 +230,7 @@ public final class SharedPlans implements KnownViews {
         return ofView(view).stream()
                 .filter(sharedPlan -> sharedPlan.ownView() == view)
                 .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .filter(query -> !query.isReplaced())
                 .map(LiveQueryState::definition)
                 .toList();
     }
@@ -291,17 +303,44 @@ public final class SharedPlans implements KnownViews {
         live.stream().filter(mayInherit).forEach(query -> add(query, !query.isLookBack()));
     }
 
-    /** A query that is in both lists has only been signed anew, and goes on as it is. */
+    /** A query that is in both lists goes on as it is. */
     public void update(List<QueryDefinition> removed, List<QueryDefinition> added) {
-        update(removed, added, Long.MIN_VALUE);
+        updateParts(removed, added, Long.MIN_VALUE);
     }
 
     /**
-     * The same for news of the catalog.
+     * Follows news of the catalog.
      *
      * @param diskLostAt a query that is older than this, and new to the store, may have been answered while this folder was not in use
      */
-    public void update(List<QueryDefinition> removed, List<QueryDefinition> added, long diskLostAt) {
+    public void update(List<DefinitionPeriod> removed, List<DefinitionPeriod> added, long diskLostAt) {
+        List<QueryDefinition> before = partsOf(removed);
+        before.forEach(part -> periods.remove(part.id()));
+        var shortened = new ArrayList<LiveQueryState>();
+        for (DefinitionPeriod period : added) {
+            for (QueryDefinition part : period.definition().parts()) {
+                if (period.isReplaced() || period.contestedFrom() != DefinitionPeriod.ENDLESS) {
+                    periods.put(part.id(), period);
+                }
+                query(part)
+                        .filter(query -> query.sharedPlan().setPeriod(query, period))
+                        .ifPresent(shortened::add);
+            }
+        }
+        updateParts(before, partsOf(added), diskLostAt);
+        for (LiveQueryState query : shortened) {
+            query.sharedPlan().dropUnwanted(new AnswerReply.NotYet("the query has just been replaced; ask again"));
+            query.announceReplacement();
+        }
+    }
+
+    private static List<QueryDefinition> partsOf(List<DefinitionPeriod> periods) {
+        return periods.stream()
+                .flatMap(period -> period.definition().parts().stream())
+                .toList();
+    }
+
+    private void updateParts(List<QueryDefinition> removed, List<QueryDefinition> added, long diskLostAt) {
         Set<Long> staying = added.stream().map(QueryDefinition::id).collect(Collectors.toSet());
         removed.stream()
                 .filter(definition -> !staying.contains(definition.id()))
@@ -309,14 +348,15 @@ public final class SharedPlans implements KnownViews {
                     unfit.remove(definition.id());
                     query(definition).ifPresent(this::remove);
                 });
-        added.stream()
-                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.containsKey(definition.id()))
-                .forEach(
-                        definition -> add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt));
-        added.stream()
-                .filter(definition -> !definition.isLookBack())
-                .forEach(definition -> newQueriesFrom =
-                        Math.min(newQueriesFrom, definition.windows().first()));
+        for (QueryDefinition definition : added) {
+            if (!queries.containsKey(definition.id()) && !unfit.containsKey(definition.id())) {
+                add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt);
+                if (!definition.isLookBack()) {
+                    newQueriesFrom =
+                            Math.min(newQueriesFrom, definition.windows().first());
+                }
+            }
+        }
     }
 
     /** The first window of any standing query that was added since {@link #forgetNewQueries}, or the greatest long. */
@@ -423,6 +463,9 @@ public final class SharedPlans implements KnownViews {
                 ? new LiveQueryState(definition, sharedPlan, finals, Long.MIN_VALUE)
                 : resume(definition, sharedPlan, QueryProgress.of(progress));
         sharedPlan.add(query);
+        if (periods.get(definition.id()) instanceof DefinitionPeriod period) {
+            var _ = sharedPlan.setPeriod(query, period);
+        }
         query.onFinalsExpired(expiredBy);
         if (mayHaveOtherFinals && query.firstWindow().end() <= definition.createdAt()) {
             noteInheritor(query);
@@ -445,8 +488,7 @@ public final class SharedPlans implements KnownViews {
                             && changed.stream()
                                     .anyMatch(site -> site.wasChangedAfter(window)
                                             && sharedPlan.sitesIn(window).contains(site))
-                            && sharedPlan.queries().stream()
-                                    .noneMatch(other -> other.windows().has(window)));
+                            && sharedPlan.queries().stream().noneMatch(other -> other.has(window)));
         }
     }
 
@@ -508,11 +550,7 @@ public final class SharedPlans implements KnownViews {
         shrunkViews.addAll(sharedPlan.views());
         query.end();
         sharedPlan.remove(query);
-        for (PendingAnswer pending : List.copyOf(sharedPlan.pendingAnswers().values())) {
-            if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(pending.window()))) {
-                pending.drop(new AnswerReply.NotFound("the query has been deleted"));
-            }
-        }
+        sharedPlan.dropUnwanted(new AnswerReply.NotFound("the query has been deleted"));
         if (sharedPlan.queries().isEmpty()) {
             byPlan.remove(sharedPlan.plan().fingerprint());
             unindex(sharedPlan);

@@ -83,8 +83,7 @@ public final class WindowBacklog {
 
     /** Whether a query of this rhythm has that window. */
     boolean concerns(Span window) {
-        return parked.rhythm().has(window)
-                && queries.stream().anyMatch(query -> query.windows().has(window));
+        return parked.rhythm().has(window) && queries.stream().anyMatch(query -> query.has(window));
     }
 
     /** The window is open or final now. */
@@ -158,7 +157,7 @@ public final class WindowBacklog {
     /** Empty if the window is final, given up, or no longer asked. */
     private Optional<PendingAnswer> open(Span window) {
         forget(window);
-        queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.open(window));
+        queries.stream().filter(query -> query.has(window)).forEach(query -> query.open(window));
         return Optional.ofNullable(plan.pendingAnswers().get(window));
     }
 

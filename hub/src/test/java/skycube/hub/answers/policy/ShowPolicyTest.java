@@ -231,6 +231,11 @@ final class ShowPolicyTest {
         }
 
         @Override
+        public boolean isContested() {
+            return false;
+        }
+
+        @Override
         public boolean mayLackReports() {
             return true;
         }

@@ -14,6 +14,8 @@ public enum Promise {
     QUERIES_ARE_KEPT,
     /** In the end both hubs have the last version of a board that was acknowledged, or one that may have come after it. */
     BOARDS_ARE_KEPT,
+    /** Through replacements, a query's finals leave no gap, and each window has one definition: no earlier one than was acknowledged for it. */
+    EDITS_LOSE_NOTHING,
     /** While links have room, a plain listing is exact in open windows too. */
     LISTINGS_ARE_LIVE,
     /** The first reader of a query that nobody watched waits up to 2 s, and then gets all that the query promises. */

@@ -1,0 +1,2 @@
+/** A standing query's definition as users write it, for the hub and the command line alike. */
+package skycube.app.queries;

@@ -1,0 +1,64 @@
+package skycube.hub.model;
+
+import java.util.List;
+import java.util.OptionalLong;
+import skycube.cube.Span;
+import skycube.wire.QueryDefinition;
+
+/**
+ * One definition of a query, and which of its windows the query has.
+ *
+ * @param until the windows that start at this time or later have a later definition
+ * @param contestedFrom those from this time on may yet get one, and must not become final
+ * @param isSettled whether a hub has had all its finals
+ * @param laterKeeps the later definitions that have changed {@code keep}, oldest first
+ */
+public record DefinitionPeriod(
+        QueryDefinition definition,
+        long until,
+        long contestedFrom,
+        boolean isSettled,
+        List<QueryDefinition> laterKeeps) {
+    public static final long ENDLESS = Long.MAX_VALUE;
+
+    /** That of a definition which has not been replaced. */
+    public static DefinitionPeriod of(QueryDefinition definition) {
+        return new DefinitionPeriod(definition, ENDLESS, ENDLESS, false, List.of());
+    }
+
+    public long from() {
+        return definition.windows().first();
+    }
+
+    public boolean isReplaced() {
+        return until != ENDLESS;
+    }
+
+    public boolean has(Span window) {
+        return window.start() < until && definition.windows().has(window);
+    }
+
+    /** Its finals are kept for the longest that it or any later definition asks. That is empty if it is the fleet's retention. */
+    public OptionalLong keep(long fleetMillis) {
+        OptionalLong longest = definition.options().keepMillis();
+        for (QueryDefinition later : laterKeeps) {
+            OptionalLong keep = later.options().keepMillis();
+            longest = keep.orElse(fleetMillis) > longest.orElse(fleetMillis) ? keep : longest;
+        }
+        return longest;
+    }
+
+    /** Its windows that ended by this time had expired before an edit made {@code keep} longer, and stay so. It is 0 if there are none. */
+    public long expiredBeforeEdits(long fleetMillis) {
+        long keptMillis = definition.options().keepMillis().orElse(fleetMillis);
+        long expiredBy = 0;
+        for (QueryDefinition later : laterKeeps) {
+            long next = later.options().keepMillis().orElse(fleetMillis);
+            if (next > keptMillis && definition.createdAt() <= later.createdAt() - keptMillis) {
+                expiredBy = Math.max(expiredBy, later.createdAt() - keptMillis);
+            }
+            keptMillis = Math.max(keptMillis, next);
+        }
+        return expiredBy;
+    }
+}

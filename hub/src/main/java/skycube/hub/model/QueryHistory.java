@@ -1,0 +1,105 @@
+package skycube.hub.model;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import skycube.wire.QueryDefinition;
+import skycube.wire.Replacement;
+import skycube.wire.Replacement.Stage;
+
+/**
+ * The definitions that one query has had. A window has the last of them that begins by its start. That follows from the catalog alone, so
+ * all nodes with equal catalogs agree.
+ *
+ * @param entries its live entries in the catalog, in their {@link #ORDER}
+ * @param periods in the same order. There are none without the first definition, which may have yet to arrive, or be deleted
+ */
+public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod> periods) {
+    private static final Comparator<QueryDefinition> ORDER = Comparator.comparingLong(QueryHistory::generationOf)
+            .thenComparingLong(QueryDefinition::createdAt)
+            .thenComparingLong(QueryDefinition::id);
+
+    static final QueryHistory NONE = new QueryHistory(List.of(), List.of());
+
+    public static QueryHistory of(Stream<QueryDefinition> definitions) {
+        List<QueryDefinition> entries = definitions.sorted(ORDER).toList();
+        boolean hasFirst =
+                !entries.isEmpty() && entries.getFirst().replacement().isEmpty();
+        return new QueryHistory(entries, hasFirst ? periodsOf(entries) : List.of());
+    }
+
+    public static long generationOf(QueryDefinition definition) {
+        return definition.replacement().map(Replacement::generation).orElse(0L);
+    }
+
+    public QueryDefinition first() {
+        return periods.getFirst().definition();
+    }
+
+    public QueryDefinition newest() {
+        return periods.getLast().definition();
+    }
+
+    /** The start of the query's first window. */
+    public long from() {
+        return first().windows().first();
+    }
+
+    /** The definition of the window with that start. If none has it, this is the first, which then says why. */
+    public QueryDefinition definitionAt(long start) {
+        for (DefinitionPeriod period : periods.reversed()) {
+            if (period.from() <= start && start < period.until()) {
+                return period.definition();
+            }
+        }
+        return first();
+    }
+
+    /** The period of the newest window that has ended by that time, or has begun if {@code mayBeOpen}. */
+    public DefinitionPeriod periodOfNewest(long time, boolean mayBeOpen) {
+        return periods.reversed().stream()
+                .filter(period -> period.from() < period.until()
+                        && period.from()
+                                        + (mayBeOpen
+                                                ? 0
+                                                : period.definition().windows().length())
+                                <= time)
+                .findFirst()
+                .orElseGet(periods::getFirst);
+    }
+
+    public Stream<QueryDefinition> proposals() {
+        return entries.stream().filter(entry -> entry.isAt(Stage.PROPOSED));
+    }
+
+    private static List<DefinitionPeriod> periodsOf(List<QueryDefinition> entries) {
+        long contestedFrom = entries.stream()
+                .filter(entry -> entry.isAt(Stage.PROPOSED))
+                .mapToLong(proposal -> proposal.windows().first())
+                .reduce(DefinitionPeriod.ENDLESS, Math::min);
+        var newestFirst = new ArrayList<DefinitionPeriod>();
+        long until = DefinitionPeriod.ENDLESS;
+        long firstUntil = DefinitionPeriod.ENDLESS;
+        long settledBefore = Long.MIN_VALUE;
+        List<QueryDefinition> laterKeeps = List.of();
+        for (QueryDefinition entry : entries.reversed()) {
+            if (entry.isAt(Stage.PROPOSED)) {
+                continue;
+            }
+            if (!newestFirst.isEmpty()
+                    && newestFirst.getLast().definition() instanceof QueryDefinition next
+                    && !next.options().keepMillis().equals(entry.options().keepMillis())) {
+                laterKeeps = Stream.concat(Stream.of(next), laterKeeps.stream()).toList();
+            }
+            until = entry.replacement().isEmpty() ? Math.min(until, firstUntil) : until;
+            newestFirst.add(new DefinitionPeriod(entry, until, contestedFrom, until <= settledBefore, laterKeeps));
+            until = Math.min(until, entry.windows().first());
+            firstUntil = entry.replacement().stream()
+                    .mapToLong(Replacement::firstReplacedAt)
+                    .reduce(firstUntil, Math::min);
+            settledBefore = entry.isAt(Stage.SETTLED) ? Math.max(settledBefore, until) : settledBefore;
+        }
+        return List.copyOf(newestFirst.reversed());
+    }
+}
