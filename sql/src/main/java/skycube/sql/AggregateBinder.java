@@ -1,11 +1,11 @@
 package skycube.sql;
 
-import skycube.cube.FormulaEncoding;
 import java.math.BigDecimal;
 import java.util.List;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
+import skycube.cube.FormulaEncoding;
 import skycube.cube.View;
 
 /** Gives meaning to calls of aggregate functions, by the totals that they need. */

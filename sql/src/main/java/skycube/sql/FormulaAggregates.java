@@ -33,7 +33,8 @@ record FormulaAggregates(TotalSlots slots, Filter filter) {
     static boolean binds(SyntaxNode.Call call) {
         return OF_ONE.contains(call.function())
                 || OF_TWO.contains(call.function())
-                || (ALSO_OF_COLUMNS.contains(call.function()) && call.arguments().stream().anyMatch(FormulaParser::isFormula));
+                || (ALSO_OF_COLUMNS.contains(call.function())
+                        && call.arguments().stream().anyMatch(FormulaParser::isFormula));
     }
 
     TypedNumber bind(SyntaxNode.Call call, List<Formula> arguments) {

@@ -4,6 +4,7 @@
  * <p>A view is first bound to its site ({@link skycube.cube.aggregate.ViewLocationSpecializer}). An {@link
  * skycube.cube.aggregate.Aggregator} then adds batches, column by column, to one {@link skycube.cube.aggregate.SliceAccumulator}
  * for each view and slice. A finished tally is coded as a {@link skycube.cube.aggregate.EncodedTotals}. Chunks of disjoint
- * records merge exactly, in any order. Nothing here knows of threads, clocks or files.
+ * records merge exactly, in any order. A {@link skycube.cube.Formula} is worked out once for each batch, and a {@link
+ * skycube.cube.FormulaEncoding} turns it into ordinary integer columns. Nothing here knows of threads, clocks or files.
  */
 package skycube.cube.aggregate;

@@ -31,7 +31,9 @@ final class CutQueryRecount implements AutoCloseable {
         if (records == null || !faults.equals(setup.faults())) {
             close();
             var batches = new LinkedHashMap<Object, PlayedBatch>();
-            setup.layout().sites().forEach(site -> setup.cube(site, Runnable::run, () -> 0).addPlayedBatches(batches));
+            setup.layout()
+                    .sites()
+                    .forEach(site -> setup.cube(site, Runnable::run, () -> 0).addPlayedBatches(batches));
             Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
             records = new LightSiteRecords(setup.layout().schema(), List.copyOf(batches.values()), _ -> 1, scratch);
             faults = setup.faults();

@@ -1,12 +1,6 @@
 package skycube.lab.trials;
 
-import skycube.cube.Span;
-import skycube.hub.model.Answer;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -15,12 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import skycube.cube.Span;
 import skycube.cube.ViewDemand;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.audit.Findings;
-import skycube.lab.audit.LightSiteRecords;
-import skycube.lab.audit.PlayedBatch;
 import skycube.lab.light.PlaybackCube;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.TestHooks;

@@ -1,10 +1,10 @@
 package skycube.lab.trials;
 
-import java.sql.SQLException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -125,9 +125,11 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
         var findings = new Findings();
         List<Setup> setups = setups();
         System.out.println(TrialMetricsCollector.HEADER);
-        try (var recount = new CutQueryRecount()) { setups.stream()
-                .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, recount, findings)))
-                .forEachOrdered(System.out::print); }
+        try (var recount = new CutQueryRecount()) {
+            setups.stream()
+                    .gather(Gatherers.mapConcurrent(atOnce, setup -> runAndReport(setup, recount, findings)))
+                    .forEachOrdered(System.out::print);
+        }
         return findings.print(System.out);
     }
 

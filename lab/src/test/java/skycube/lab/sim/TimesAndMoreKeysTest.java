@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import static skycube.lab.sim.judge.SelectedValue.MEDIAN_REST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.judge.QueryModel.Order.ASC;
 import static skycube.lab.sim.judge.QueryModel.Order.DESC;
@@ -10,6 +9,7 @@ import static skycube.lab.sim.judge.SelectedValue.HITS;
 import static skycube.lab.sim.judge.SelectedValue.LEAST_SLACK;
 import static skycube.lab.sim.judge.SelectedValue.MEAN_SPEED;
 import static skycube.lab.sim.judge.SelectedValue.MEDIAN;
+import static skycube.lab.sim.judge.SelectedValue.MEDIAN_REST;
 import static skycube.lab.sim.judge.SelectedValue.NEWEST;
 import static skycube.lab.sim.judge.SelectedValue.OLDEST_EVENT;
 import static skycube.lab.sim.judge.SelectedValue.P99;

@@ -265,10 +265,12 @@ class TrialTest {
         var wrong = new TrialCutQuery(new Query("n", sql.replace("domain", "path"), 60), right.cut(), right.plans());
         var findings = new Findings();
         Setup setup = setup(DesignVariant.BUILT, right.parts(), USUAL_LINK, 1);
-var trial = new Trial(setup, findings);
+        var trial = new Trial(setup, findings);
         trial.run();
 
-        try (var recount = new CutQueryRecount()) { recount.check(setup, trial, List.of(right, wrong), findings); }
+        try (var recount = new CutQueryRecount()) {
+            recount.check(setup, trial, List.of(right, wrong), findings);
+        }
 
         assertThat(findings.counted("finals of cut queries recounted")).isEqualTo(2);
         assertThat(findings.examples()).singleElement().asString().startsWith("wrong: n ");

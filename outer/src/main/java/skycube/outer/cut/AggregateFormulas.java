@@ -64,7 +64,9 @@ final class AggregateFormulas {
         return FormulaAggregate.of(call, filter, read, predicates)
                 .filter(bound -> !mustMerge || bound.function().canBeMerged())
                 .map(bound -> bound.overTotals(syntax))
-                .or(() -> Percentile.of(call, read).filter(_ -> !mustMerge).flatMap(bound -> bound.overFormula(filter, read)))
+                .or(() -> Percentile.of(call, read)
+                        .filter(_ -> !mustMerge)
+                        .flatMap(bound -> bound.overFormula(filter, read)))
                 .flatMap(totals -> read.typeOf(call).map(type -> as(type, totals)));
     }
 
@@ -281,6 +283,7 @@ final class AggregateFormulas {
                 .filter(column -> !(column instanceof Column.Time)
                         && monotone.rises(value)
                         && (staysExact || !percentile.isContinuous()))
-                .map(column -> read.replacing(value, _ -> percentile.total(fraction, RecordColumns.spelled(column), piece.when())));
+                .map(column -> read.replacing(
+                        value, _ -> percentile.total(fraction, RecordColumns.spelled(column), piece.when())));
     }
 }

@@ -164,9 +164,7 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
             return SiteAggregate.count(filter.and(RecordPredicate.hasValues(List.of(column))))
                     .node();
         }
-        String sql = Stream.of(values)
-                .map(FormulaAggregate::spelled)
-                .collect(joining(", ", name + "(", ")"));
+        String sql = Stream.of(values).map(FormulaAggregate::spelled).collect(joining(", ", name + "(", ")"));
         return new SiteAggregate(sql + filter.asFilter(), merge, type, merge == OutputMergeRule.SUM).node();
     }
 

@@ -1,8 +1,6 @@
 package skycube.outer.cut;
 
 import static skycube.outer.tree.NodeFactory.with;
-import skycube.cube.FormulaEncoding;
-import skycube.cube.FormulaOperator;
 import static skycube.outer.tree.Trees.childrenOf;
 import static skycube.outer.tree.Trees.functionOf;
 import static skycube.outer.tree.Trees.is;
@@ -11,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import skycube.cube.FormulaEncoding;
+import skycube.cube.FormulaOperator;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 
