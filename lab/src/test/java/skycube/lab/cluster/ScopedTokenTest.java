@@ -71,6 +71,7 @@ class ScopedTokenTest {
             checkQuestions(as(customer, site), site);
             checkOtherRoutes(as(customer, east), as(customer, site));
             checkBoards(as(customer, east), as(reader, east), east);
+            checkReplacements(as(customer, east), east);
             checkPostgres(postgres);
             checkReader(as(reader, east));
             checkQuotas(folder.resolve(Cluster.TOPOLOGY), east, site);
@@ -179,6 +180,21 @@ class ScopedTokenTest {
         assertThat(admin.put(theirs, Map.of("title", "x".repeat(70_000))).status())
                 .isEqualTo(413);
         assertThat(admin.read("/v1/lookups").get("lookups")).hasSize(1);
+    }
+
+    /** The admin's text would lack the customer's condition. */
+    private void checkReplacements(NodeHttpClient shop, NodeHttpClient admin) throws Exception {
+        var edited = Map.of("sql", LISTING + " HAVING n > 0", "window", "5s");
+
+        assertThat(admin.put("/v1/queries/plain?replace=true", edited).status()).isEqualTo(403);
+        assertThat(shop.put("/v1/queries/theirs?replace=true", edited).body().toString())
+                .contains("not free")
+                .doesNotContain("existing");
+        assertThat(shop.put("/v1/queries/plain?replace=true", edited)
+                        .body()
+                        .get("view")
+                        .asText())
+                .contains(".mine");
     }
 
     private void checkPostgres(String address) throws Exception {

@@ -312,6 +312,55 @@ abstract class CommandChecks {
     }
 
     @Test
+    void aLookupsNewVersionReplacesAQueryThatFollowsItAndAnotherOnceItIsApplied(@TempDir Path folder) throws Exception {
+        NodeHttpClient east = stage.hub("east");
+        String definition = "sql: SELECT max(label) AS label FROM requests, editions\nwindow: 5s\n";
+        Files.writeString(folder.resolve("follows.yaml"), definition + "lookups: latest");
+        Files.writeString(folder.resolve("pinned.yaml"), definition);
+        putEditions(east, "label\nfirst\n");
+        assertThat(run("query", "apply", folder.toString()).out()).isEqualTo("added     follows\nadded     pinned\n");
+        JsonNode before = east.read("/v1/queries/follows");
+
+        putEditions(east, "label\nsecond\n");
+        Wait.until(
+                "the replacement",
+                Stage.PATIENCE,
+                () -> east.read("/v1/queries/follows").has("replaced_from"));
+        JsonNode after = east.read("/v1/queries/follows");
+        String window = "/windows/" + after.get("replaced_from");
+        Wait.until(
+                "a final",
+                Stage.PATIENCE,
+                () -> east.get("/v1/queries/follows" + window)
+                                .body()
+                                .path("final")
+                                .asBoolean()
+                        && east.get("/v1/queries/pinned" + window)
+                                .body()
+                                .path("final")
+                                .asBoolean());
+
+        assertThat(List.of(after.get("id"), after.get("from"))).containsExactly(before.get("id"), before.get("from"));
+        assertThat(east.read("/v1/queries/follows" + window).at("/rows/0/label").asText())
+                .isEqualTo("second");
+        assertThat(east.read("/v1/queries/pinned" + window).at("/rows/0/label").asText())
+                .isEqualTo("first");
+        assertThat(run("query", "apply", folder.toString(), "--replace").out())
+                .isEqualTo("unchanged follows\nreplaced  pinned\n");
+        putEditions(east, "other\nthird\n");
+        assertThat(east.read("/v1/queries/follows").path("has_outdated_lookup").asBoolean())
+                .isTrue();
+        run("query", "rm", "follows", "pinned");
+        east.send(east.request("/v1/lookups/editions").DELETE());
+    }
+
+    private static void putEditions(NodeHttpClient hub, String csv) throws Exception {
+        assertThat(hub.send(hub.request("/v1/lookups/editions").PUT(BodyPublishers.ofString(csv)))
+                        .isOk())
+                .isTrue();
+    }
+
+    @Test
     void aQueryIsNotReplacedByOneThatTheCatalogHasNoRoomFor(@TempDir Path folder) throws Exception {
         String[] apply = {"query", "apply", folder.toString(), "--replace"};
         List<String> costly = List.of("costly0", "costly1", "costly2", "costly3");

@@ -114,6 +114,7 @@ abstract class OpenApiChecks {
         expect(201, "hub", "PUT /v1/queries/{name}", "statuses", DEFINITION);
         expect(200, "hub", "PUT /v1/queries/{name}", "statuses", DEFINITION);
         expect(409, "hub", "PUT /v1/queries/{name}", "statuses", DEFINITION.replace("10s", "20s"));
+        expect(200, "hub", "PUT /v1/queries/{name}?replace=true", "statuses", DEFINITION.replace("10s", "20s"));
         expect(200, "hub", "POST /v1/explain", "", DEFINITION);
         expect(201, "hub", "PUT /v1/lookups/{name}", "meanings", "status,meaning\n200,fine\n");
         expect(400, "hub", "PUT /v1/lookups/{name}", "meanings", "status,meaning\n200\n");
