@@ -1,5 +1,6 @@
 package skycube.outer;
 
+import skycube.outer.cut.OutputMergeRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -149,6 +150,14 @@ class FormulaAggregatesTest {
             assertThat(sendsMeasures(cut)).isTrue();
             assertThat(cut.parts().getFirst()).contains("duckdb(").doesNotContain("per_record");
         }
+    }
+
+    @Test
+    void aCutWithoutFormulasHasNoMergeRuleThatTheLastReleaseLacks() throws Exception {
+        CutQuery cut = Oracle.standingCut("SELECT favg(bytes), count(DISTINCT status) FROM requests");
+
+        assertThat(sendsMeasures(cut)).isFalse();
+        assertThat(cut.merges().getFirst()).isNotEmpty().allMatch(OutputMergeRule::appliesToRows);
     }
 
     @Test

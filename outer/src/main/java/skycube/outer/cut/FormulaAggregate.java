@@ -160,9 +160,14 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
 
     private static JsonNode total(
             String name, OutputMergeRule merge, String type, RecordPredicate filter, Formula... values) {
-        if (name.equals("count") && values[0] instanceof Formula.Input(var column)) {
-            return SiteAggregate.count(filter.and(RecordPredicate.hasValues(List.of(column))))
-                    .node();
+        // A plain column keeps the totals that every release has, since nothing would gate a cut without a formula.
+        if (merge != OutputMergeRule.NONE && values[0] instanceof Formula.Input(var column)) {
+            SiteAggregate plain = switch (name) {
+                case "count" -> SiteAggregate.count(filter.and(RecordPredicate.hasValues(List.of(column))));
+                case "sum" -> SiteAggregate.sum(column, filter);
+                default -> SiteAggregate.extreme(name, column, filter);
+            };
+            return plain.node();
         }
         String sql = Stream.of(values).map(FormulaAggregate::spelled).collect(joining(", ", name + "(", ")"));
         return new SiteAggregate(sql + filter.asFilter(), merge, type, merge == OutputMergeRule.SUM).node();
