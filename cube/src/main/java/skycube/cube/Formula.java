@@ -33,18 +33,13 @@ public sealed interface Formula {
     }
 
     default Stream<Column> columns() {
-        return nodes().flatMap(node -> switch (node) {
-            case Input(Column column) -> Stream.of(column);
-            case RankOfText(Column column) -> Stream.of(column);
-            case Whole _, Real _, Apply _ -> Stream.empty();
-        });
+        return nodes().flatMap(node -> node instanceof Input(Column column) ? Stream.of(column) : Stream.empty());
     }
 
     /** As the sites' dialect spells it. */
     default String text(Function<Column, String> spelling) {
         return switch (this) {
             case Input(Column column) -> spelling.apply(column);
-            case RankOfText(Column column) -> "text_rank(" + spelling.apply(column) + ")";
             case Whole(long value) -> Long.toString(value);
             case Real(double value) -> value + (Double.toString(value).contains("E") ? "" : "E0");
             case Apply apply ->
@@ -63,14 +58,6 @@ public sealed interface Formula {
         @Override
         public FormulaRange range() {
             return FormulaRange.ofIntegers(0, column.greatest(), 1);
-        }
-    }
-
-    /** The {@link TextRank} of a field or a level. */
-    record RankOfText(Column column) implements Formula {
-        @Override
-        public FormulaRange range() {
-            return FormulaRange.ofIntegers(0, TextRank.LIMIT, 1);
         }
     }
 

@@ -8,7 +8,6 @@ import static skycube.cube.FormulaOperator.TO_DOUBLE;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -68,26 +67,6 @@ class FormulaEncodingTest {
                     .isEqualTo(Double.longBitsToDouble(value))
                     .isGreaterThan(ordinal.doubleAt(number - ordinal.ofZero() - 1));
         }
-    }
-
-    @Test
-    void aGreaterTextNeverHasALesserRank() {
-        byte[] alphabet = {0, ',', '-', '/', '9', ':', 'A', 'Z', '_', '`', 'a', 'z', '{', (byte) 0xc3};
-        long[] ranks = Stream.generate(() -> {
-                    byte[] text = new byte[random.nextInt(13)];
-                    for (int at = 0; at < text.length; at++) {
-                        text[at] = alphabet[random.nextInt(alphabet.length)];
-                    }
-                    return text;
-                })
-                .limit(20_000)
-                .sorted(Arrays::compareUnsigned)
-                .mapToLong(text -> TextRank.of(text, 0, text.length))
-                .toArray();
-
-        assertThat(ranks).isSorted();
-        assertThat(ranks[ranks.length - 1]).isLessThan(TextRank.LIMIT);
-        assertThat(Arrays.stream(ranks).distinct().count()).isGreaterThan(1_000);
     }
 
     private long integer() {

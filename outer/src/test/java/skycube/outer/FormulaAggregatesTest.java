@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import skycube.outer.cut.OutputMergeRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.OutputMergeRule;
 import skycube.outer.cut.QueryCutter;
 import skycube.sql.Plan;
 import skycube.sql.Row;
@@ -100,7 +100,7 @@ class FormulaAggregatesTest {
                 "arg_max(domain, bytes / (latency_us + 1)), count(*), max(bytes)",
                 "arg_max(path, bytes) FILTER (WHERE bytes IS NULL)",
                 "mode(domain), mode(path) FILTER (WHERE path <> '/' AND domain = 'a.com')",
-                "max(path), min(path), max(domain), min(parent_domain), max(domain) FILTER (WHERE domain < 'b')"
+                "arg_min(latency_us, bytes / (latency_us + 1)) FILTER (WHERE bytes > 0), arg_min(path, -bytes)"
             })
     @Slow
     void anAggregateThatPicksOneValueOfAllRecordsIsATopListOfOneRow(String values) throws Exception {
@@ -108,9 +108,22 @@ class FormulaAggregatesTest {
 
         assertThat(Oracle.standingCut(sql).parts())
                 .allMatch(part -> part.endsWith(" LIMIT 1") || !part.contains(" GROUP BY "));
-        new Oracle(600, 1).check(sql, sql);
-        Oracle.withNulls(600, 2).check(sql, sql);
-        new Oracle(0, 1).check(sql, sql);
+        for (Oracle oracle : List.of(new Oracle(600, 1), Oracle.withNulls(600, 2), new Oracle(0, 1))) {
+            oracle.check(oracle.cutAsStanding(sql), sql, sql);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mode(domain)",
+                "arg_min(domain, bytes)",
+                "stddev(status)",
+                "stddev(CASE WHEN domain = 'a' THEN status END)"
+            })
+    void aQuestionThatTheRollUpCouldAnswerNeedsNoFormula(String value) throws Exception {
+        assertThat(Oracle.cut("SELECT " + value + " FROM requests").parts())
+                .noneMatch(part -> Plan.compile(Schema.CDN, part).view().hasFormulas());
     }
 
     @Test

@@ -112,8 +112,12 @@ public final class Oracle {
     }
 
     public static CutQuery standingCut(String sql) throws InterruptedException {
+        return new Oracle(0, 0).cutAsStanding(sql);
+    }
+
+    CutQuery cutAsStanding(String sql) throws InterruptedException {
         try (var session = POOL.open(TIMEOUT_MILLIS, () -> false)) {
-            return QueryCutter.standing(session, Schema.CDN, CATALOG, sql, _ -> true)
+            return QueryCutter.standing(session, schema, CATALOG, sql, _ -> true)
                     .cut();
         }
     }
@@ -155,13 +159,18 @@ public final class Oracle {
      * @param oracleSql the same query for DuckDB. Order counts if it ends in an ORDER BY
      */
     void check(String sql, String oracleSql) throws InterruptedException {
-        List<List<Object>> truth = truth(oracleSql);
         CutQuery cut;
         try {
             cut = product.describe(new OneTimeQuestion(sql, PlainSites.SPAN, TIMEOUT_MILLIS), () -> false);
         } catch (RuntimeException e) {
             throw new AssertionError(sql + "\n" + e, e);
         }
+        check(cut, sql, oracleSql);
+    }
+
+    /** The same for a cut that is given. */
+    void check(CutQuery cut, String sql, String oracleSql) throws InterruptedException {
+        List<List<Object>> truth = truth(oracleSql);
         String about = sql + "\n  parts " + cut.parts() + "\n  outer " + cut.outer() + "\n";
         List<Plan> plans =
                 cut.parts().stream().map(part -> Plan.compile(schema, part)).toList();

@@ -23,7 +23,6 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
-import skycube.cube.TextRank;
 import skycube.cube.View;
 import skycube.duckdb.Table;
 import skycube.duckdb.TypedColumn;
@@ -253,10 +252,6 @@ public final class PlainSites implements PartAnswerSource {
     private static long valueOf(Formula formula, Map<String, Object> record) {
         return switch (formula) {
             case Formula.Input(Column column) -> (Long) record.getOrDefault(column.name(), Formula.NULL);
-            case Formula.RankOfText(Column column) ->
-                text(record, column) instanceof String text
-                        ? TextRank.of(text.getBytes(UTF_8), 0, text.getBytes(UTF_8).length)
-                        : Formula.NULL;
             case Formula.Whole(long value) -> value;
             case Formula.Real(double value) -> Double.doubleToLongBits(value);
             case Formula.Apply(var operator, var operands, var _) ->

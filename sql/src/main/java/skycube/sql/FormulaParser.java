@@ -2,7 +2,6 @@ package skycube.sql;
 
 import java.util.List;
 import java.util.stream.Stream;
-import skycube.cube.Column;
 import skycube.cube.Formula;
 import skycube.cube.FormulaOperator;
 
@@ -21,8 +20,7 @@ record FormulaParser(QueryNameResolver names) {
             throw syntax.at().refuse("expected an integer column");
         }
         if (!(argumentsOf(call) instanceof List<SyntaxNode> only && only.size() == 1)
-                || !(parse(only.getFirst()) instanceof Formula formula)
-                || formula instanceof Formula.Input
+                || !(parse(only.getFirst()) instanceof Formula.Apply formula)
                 || formula.columns().findAny().isEmpty()
                 || formula.nodes().count() > Formula.MAX_NODES) {
             throw call.at()
@@ -40,21 +38,9 @@ record FormulaParser(QueryNameResolver names) {
             case SyntaxNode.Numeral(var _, var value, var _)
             when value.scale() == 0 && value.unscaledValue().bitLength() < Long.SIZE ->
                 new Formula.Whole(value.longValue());
-            case SyntaxNode.Call call when call.function().equals("text_rank") -> rankOfText(call);
             case SyntaxNode.Call call -> apply(call);
             default -> throw syntax.at().refuse("expected an integer column, an integer, a double or a function");
         };
-    }
-
-    private Formula rankOfText(SyntaxNode.Call call) {
-        if (argumentsOf(call).size() == 1
-                && call.arguments().getFirst() instanceof SyntaxNode.Word word
-                && names.requireColumn(word) instanceof Column text
-                && text.type() == Column.Type.TEXT
-                && !(text instanceof Column.Location)) {
-            return new Formula.RankOfText(text);
-        }
-        throw call.at().refuse("text_rank takes a record's text");
     }
 
     private Formula apply(SyntaxNode.Call call) {

@@ -29,8 +29,6 @@ final class FormulaValues {
     private long[] evaluate(Formula node) {
         return switch (node) {
             case Formula.Input(Column column) -> read(column);
-            case Formula.RankOfText(Column column) ->
-                columns.text(column).ranks(columns.batch().size());
             case Formula.Whole(long value) -> filledWith(value);
             case Formula.Real(double value) -> filledWith(Double.doubleToRawLongBits(value));
             case Formula.Apply(var operator, List<Formula> operands, var _) -> {

@@ -1,14 +1,10 @@
 package skycube.cube.aggregate;
 
-import java.util.Arrays;
 import skycube.cube.Batch;
 import skycube.cube.CoarseningRule;
 import skycube.cube.Column;
-import skycube.cube.Formula;
 import skycube.cube.GroupKeyBuilder;
-import skycube.cube.NullText;
 import skycube.cube.NumberedKeySet;
-import skycube.cube.TextRank;
 
 /** A text field, which comes with its dictionary, or a level, whose dictionary is made from that of its source. */
 final class TextColumn extends DictionaryColumn {
@@ -27,20 +23,6 @@ final class TextColumn extends DictionaryColumn {
 
     boolean passes(TextMatcher test, int entry) {
         return test.passes(bytes, starts[entry], ends[entry]);
-    }
-
-    /** For so many records, the values of a {@link Formula.RankOfText}. */
-    long[] ranks(int records) {
-        prepare();
-        long[] ofEntry = new long[entries];
-        Arrays.setAll(
-                ofEntry,
-                at -> NullText.is(bytes, starts[at], ends[at])
-                        ? Formula.NULL
-                        : TextRank.of(bytes, starts[at], ends[at]));
-        long[] ranks = new long[records];
-        Arrays.setAll(ranks, record -> ofEntry[codes[record]]);
-        return ranks;
     }
 
     @Override

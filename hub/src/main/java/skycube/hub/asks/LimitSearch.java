@@ -82,7 +82,9 @@ final class LimitSearch {
                 .map(measure -> {
                     long most = mostExcluded[measure];
                     long runnerUp = hasRunnerUp ? groups.low()[measure][leaders[leaders.length - 1]] : 0;
-                    long total = Math.clamp(most - runnerUp, most / 16, most / 2);
+                    // A cap on a maximum is not added to what a group has, so it need not fit the gap.
+                    long gap = shape.folds().get(measure).isAdditive() ? most - runnerUp : most;
+                    long total = Math.clamp(gap, most / 16, most / 2);
                     return WithholdingLimit.plain(measure, total, most, (long) (DecidingGroups.PROMISED_WIDTH * most));
                 });
     }

@@ -276,6 +276,18 @@ class TrialTest {
         assertThat(findings.examples()).singleElement().asString().startsWith("wrong: n ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"arg_min(path, latency_us)", "arg_max(path, bytes / latency_us)"})
+    @Slow
+    void pickingOnePathCostsAFractionOfSendingThemAll(String value) {
+        var query = new Query("pick", "SELECT " + value + " FROM requests", 60);
+        List<Query> parts = TrialCutQuery.of(Schema.CDN, query).orElseThrow().parts();
+
+        // All of a minute's paths take over 300 kB.
+        assertThat(run(setup(DesignVariant.BUILT, parts, USUAL_LINK, 1)).runKilobytes())
+                .isLessThan(60);
+    }
+
     private static List<Query> having(String condition) {
         return List.of(new Query(
                 "rule", "SELECT domain, count(*) AS n FROM requests GROUP BY domain HAVING " + condition, 60));

@@ -76,8 +76,7 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
             JsonNode call, RecordPredicate filter, RecordsRead read, RecordPredicateTranslator predicates) {
         List<JsonNode> arguments = childrenOf(call);
         if (!(Function.named(functionOf(call)).orElse(null) instanceof Function function)
-                || arguments.size() != function.arguments()
-                || read.columnsIn(call.get("children")).stream().noneMatch(RecordColumns::canHaveManyValues)) {
+                || arguments.size() != function.arguments()) {
             return Optional.empty();
         }
         boolean isRounded = function != Function.min
@@ -98,7 +97,8 @@ record FormulaAggregate(Function function, Formula y, Formula x, RecordPredicate
             }
             formulas[place] = formula.get();
         }
-        return Optional.of(new FormulaAggregate(function, formulas[0], formulas[formulas.length - 1], passing));
+        return Optional.of(new FormulaAggregate(function, formulas[0], formulas[formulas.length - 1], passing))
+                .filter(_ -> Stream.of(formulas).flatMap(Formula::columns).anyMatch(RecordColumns::canHaveManyValues));
     }
 
     /** A CASE with one branch and no ELSE is a FILTER, whose condition may then test texts too. */

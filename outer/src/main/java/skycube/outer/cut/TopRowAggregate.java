@@ -12,20 +12,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import skycube.cube.Column;
 import skycube.cube.Formula;
+import skycube.cube.FormulaOperator;
 import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 
 /**
- * An aggregate over all records that picks one of many values: {@code arg_max}, {@code arg_min}, {@code mode}, or the extreme of a text. That
+ * An aggregate over all records that picks one of many values: {@code arg_max}, {@code arg_min} or {@code mode}. That
  * value is the first row of a top list, so only the values that could be first cross the links. Of values that tie, it picks the least.
  *
- * @param sorts what the top list is ordered by, all in one direction
+ * @param sorts what the top list is ordered by
  * @param conditions what a record must pass to count
  */
-record TopRowAggregate(JsonNode value, List<JsonNode> sorts, boolean isGreatest, List<JsonNode> conditions) {
+record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> conditions) {
+    private static final double MOST_WEIGHT = 0x1p60;
+
     /** @param call an aggregate of a selection without groups */
     static Optional<TopRowAggregate> of(JsonNode call, RecordsRead read) {
         DuckDbSyntaxService syntax = read.syntax();
@@ -41,38 +43,63 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, boolean isGreatest,
             return Optional.empty();
         }
         JsonNode value = arguments.getFirst();
-        String name = functionOf(call);
-        boolean isGreatest = !name.contains("min");
-        Optional<List<JsonNode>> sorts = switch (name + "/" + arguments.size()) {
-            case "arg_max/2", "argmax/2", "max_by/2", "arg_min/2", "argmin/2", "min_by/2" ->
-                Optional.of(List.of(syntax.template(isGreatest ? "max(_0)" : "min(_0)", arguments.getLast())));
-            case "mode/1" -> Optional.of(List.of(syntax.template("count(*)")));
-            case "max/1", "min/1" ->
-                read.columnOf(value)
-                        .filter(RecordColumns::isText)
-                        .map(text -> List.of(rankOf(text, isGreatest), value));
+        Optional<List<JsonNode>> sorts = switch (functionOf(call) + "/" + arguments.size()) {
+            case "arg_max/2", "argmax/2", "max_by/2" -> Optional.of(byExtreme(arguments.getLast(), true, read));
+            case "arg_min/2", "argmin/2", "min_by/2" -> Optional.of(byExtreme(arguments.getLast(), false, read));
+            case "mode/1" -> Optional.of(List.of(sort(syntax.template("count(*)"), true)));
             default -> Optional.empty();
         };
         List<JsonNode> conditions = Stream.concat(
                         member(call, "filter").stream(),
                         arguments.stream().limit(1).map(argument -> syntax.template("_0 IS NOT NULL", argument)))
                 .toList();
-        return sorts.map(known -> new TopRowAggregate(value, known, isGreatest, conditions));
+        return sorts.map(known -> new TopRowAggregate(value, known, conditions));
     }
 
-    private static JsonNode rankOf(Column text, boolean isGreatest) {
-        return FormulaAggregate.extreme(new Formula.RankOfText(text), isGreatest, RecordPredicate.TRUE);
+    private static List<JsonNode> byExtreme(JsonNode rank, boolean isGreatest, RecordsRead read) {
+        JsonNode exact = sort(read.syntax().template(isGreatest ? "max(_0)" : "min(_0)", rank), isGreatest);
+        // A question may be about a span of which only the roll-up is left. That has the extremes of columns, but no
+        // formulas.
+        boolean isStanding = read.span().equals(RecordPredicate.Times.ALL);
+        return FormulaBinder.exact(rank, read)
+                .filter(formula -> formula.columns().anyMatch(RecordColumns::canHaveManyValues))
+                .filter(formula -> isStanding || !(formula instanceof Formula.Input))
+                .filter(formula -> formula.range().low() >= 0 && (formula.isDouble() || !isGreatest))
+                .flatMap(formula -> weightOf(formula, isGreatest))
+                .map(weight -> List.of(sort(FormulaAggregate.extreme(weight, true, RecordPredicate.TRUE), true), exact))
+                .orElse(List.of(exact));
+    }
+
+    /**
+     * Sites withhold a group only if its maximum of an integer is several times less than the first row's. So this gives an integer that is
+     * in proportion to the rank, or to its reciprocal. It keeps the rank's order, and the rank itself breaks its ties.
+     */
+    private static Optional<Formula> weightOf(Formula rank, boolean isGreatest) {
+        Formula real = rank.isDouble() ? rank : FormulaOperator.TO_DOUBLE.of(rank);
+        double least = rank.range().least();
+        Optional<Formula> weight = isGreatest
+                ? FormulaOperator.MULTIPLY.tryOn(
+                        real,
+                        new Formula.Real(
+                                MOST_WEIGHT / Math.max(least, rank.range().high())))
+                : FormulaOperator.ADD
+                        .tryOn(real, new Formula.Real(least))
+                        .flatMap(divisor ->
+                                FormulaOperator.DIVIDE.tryOn(new Formula.Real(MOST_WEIGHT * least), divisor));
+        return weight.flatMap(FormulaOperator.TO_INTEGER::tryOn);
+    }
+
+    private static JsonNode sort(JsonNode value, boolean isDescending) {
+        return with(ascending(value), "type", isDescending ? "DESCENDING" : "ASCENDING");
     }
 
     /** The top list of one row, which has none where the aggregate is null. */
     Selection asTopList(RecordsRelation.Records records, DuckDbSyntaxService syntax) {
         JsonNode firstRow = syntax.parse("SELECT 1 GROUP BY 1 LIMIT 1");
-        List<JsonNode> order = sorts.stream()
-                .<JsonNode>map(sort -> with(ascending(sort), "type", isGreatest ? "DESCENDING" : "ASCENDING"))
-                .toList();
         // Nulls sort last, so the first row has one only if all have. A HAVING would say the same, but would hinder the
         // pruning.
-        JsonNode picked = syntax.template("CASE WHEN _0 IS NOT NULL THEN _1 END", sorts.getFirst(), value);
+        JsonNode picked = syntax.template(
+                "CASE WHEN _0 IS NOT NULL THEN _1 END", sorts.getFirst().get("expression"), value);
         return new Selection(
                 records.filteredBy(conditions.stream()
                         .flatMap(test -> Trees.conjuncts(test).stream())
@@ -84,7 +111,7 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, boolean isGreatest,
                 List.of(),
                 Optional.empty(),
                 Optional.empty(),
-                order,
+                sorts,
                 Trees.limitOf(firstRow),
                 List.of());
     }
