@@ -18,6 +18,7 @@
 - [Questions that were refused without need](decisions/more-questions.md)
 - [Questions wait their turn](decisions/questions-queue.md)
 - [SQL above the sites' dialect](decisions/outer-sql.md)
+- [Searches of stored records](decisions/searches.md)
 - [The PostgreSQL port](decisions/postgres-port.md)
 - [Time in views](decisions/time-in-views.md)
 - [Translating PostgreSQL's SQL at the port](decisions/postgres-dialect.md)

@@ -62,6 +62,11 @@ public final class NumberedKeySet {
         return new NumberedKeySet().snapshot();
     }
 
+    /** Bits of a key's secret hash that no set uses. So keys that are picked by them still spread over a set's slots. */
+    public static int spareHashBits(byte[] key, int from, int length) {
+        return (int) HASHER.hashBytesToLong(key, from, length);
+    }
+
     /** Identifies a set and all its snapshots, which agree on every row that they have in common. It holds no keys. */
     public Object lineage() {
         return lineage;

@@ -26,12 +26,21 @@ public interface CommittedRecords {
     }
 
     /**
-     * What a reader needs that only totals records.
+     * What a reader needs to whom the order of the records does not matter.
      *
      * @param filter records that fail it may be left out
      * @param needsTimes if not, a record's time may be given as the start of the slice in which it is booked
+     * @param needsOrigins whether a batch that is not one of the log must have its {@link PositionedBatch#origins}
      */
-    record Interest(Filter filter, boolean needsTimes) {
+    record Interest(Filter filter, boolean needsTimes, boolean needsOrigins) {
+        public Interest(Filter filter, boolean needsTimes) {
+            this(filter, needsTimes, false);
+        }
+
+        public static Interest ofLines(Filter filter) {
+            return new Interest(filter, false, true);
+        }
+
         public static Interest of(List<View> views) {
             return new Interest(
                     new Filter.Or(views.stream().map(View::filter).toList()),
@@ -47,6 +56,11 @@ public interface CommittedRecords {
      */
     default List<Piece> pieces(Span span, long throughPosition, Interest interest) {
         return List.of(reader -> scan(span, throughPosition, reader));
+    }
+
+    /** Times in the span, ascending, that cut it into stripes which are each cheap to scan by themselves. They are starts of slices. */
+    default long[] stripeStarts(Span span) {
+        return slices(span);
     }
 
     /** The position of the first seal at or beyond that time, which must have been sealed. The same on every node.

@@ -12,6 +12,9 @@ public interface Result extends Rows {
     @Nullable
     Map<String, Row.Bounded> unlisted();
 
+    /** The rows of {@link BoundedGroups} that may belong to the truth. No further group would add one. */
+    int[] contenders();
+
     /** The rows of {@link BoundedGroups} that may belong to the truth and have a slot that is not exact. */
     int[] undecided();
 

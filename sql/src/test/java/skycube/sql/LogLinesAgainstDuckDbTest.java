@@ -21,6 +21,7 @@ import skycube.cube.ScalarExpression;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.PickedRecords;
 import skycube.cube.aggregate.RecordPicker;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.testing.Slow;
@@ -103,15 +104,15 @@ class LogLinesAgainstDuckDbTest {
                 .distinct()
                 .filter(plan::covers)
                 .toList()) {
-            var picker = new RecordPicker(
-                    ViewLocationSpecializer.bind(plan.view(), place), ScalarExpression.Evaluator.NONE, () -> false);
+            var lines = new PickedRecords(ViewLocationSpecializer.bind(plan.view(), place));
+            var picker = new RecordPicker(lines, ScalarExpression.Evaluator.NONE, () -> false);
             for (int index = requests.size() - 1; index >= 0; index--) {
                 if (requests.get(index).place().equals(place)) {
-                    picker.gather(saved(requests.get(index), index + 1));
+                    picker.add(saved(requests.get(index), index + 1), Aggregator.ALL_TIME);
                 }
             }
-            picker.pick(Aggregator.ALL_TIME);
-            NumberedKeySet picked = picker.toPartial().groups().keys();
+            picker.finish();
+            NumberedKeySet picked = lines.toPartial().groups().keys();
             assertThat(picked.size()).isLessThanOrEqualTo(plan.limit().orElseThrow());
             IntStream.range(0, picked.size()).forEach(row -> keys.add(located(plan, picked.get(row), place)));
         }

@@ -15,6 +15,8 @@ public enum Feature {
 
     /** A pane has bounds on each of its large chunks. */
     PANE_BOUNDS(10),
+    /** A site's followers scan sealed records for the node that has been asked a question. */
+    SHARED_SCANS(10),
     /** A hub tells the time to a site whose clocks may be wrong, by {@link VoteRequest.TellTime}. */
     FLEET_TIME(10),
 

@@ -35,7 +35,7 @@ public final class LocalQueryTotals {
 
     private final Plan plan;
     private final KeyedTotals cells;
-    private final NumberedKeySet keys = new NumberedKeySet();
+    private final NumberedKeySet keys;
     private final long[][] low;
     private final long[][] high;
     /** By percentile, then by row: which of the values from its low to its high end it is, from 1. */
@@ -51,10 +51,14 @@ public final class LocalQueryTotals {
         ranks = new long[plan.percentiles().size()][cells.size()];
         low = new long[cells.width() + ranks.length][cells.size()];
         high = low.clone();
+        boolean isLocated = plan.groupBy().stream().anyMatch(Column.Location.class::isInstance);
+        keys = isLocated ? new NumberedKeySet() : cells.keys();
         var key = new GroupKeyBuilder();
         for (int row = 0; row < cells.size(); row++) {
-            locate(cells.keys().get(row), place, key.clear());
-            keys.add(key.bytes(), 0, key.length());
+            if (isLocated) {
+                locate(cells.keys().get(row), place, key.clear());
+                keys.add(key.bytes(), 0, key.length());
+            }
             for (int measure = 0; measure < cells.width(); measure++) {
                 low[measure][row] = cells.get(row, measure);
             }
@@ -65,6 +69,25 @@ public final class LocalQueryTotals {
                     percentile,
                     totals.histograms().get(plan.percentiles().get(percentile).distribution()));
         }
+    }
+
+    /** Those of some whole groups that may be in the answer, whatever other groups there are. */
+    static PartialTotals contenders(Plan plan, SiteLocation place, PartialTotals totals) {
+        PartialTotals kept = PartialTotals.empty(plan.view().shape());
+        for (int row : new LocalQueryTotals(plan, place, totals).evaluate().contenders()) {
+            kept.groups().add(totals.groups(), row);
+        }
+        List<Column.Type> types = plan.view().shape().keys();
+        for (int distribution = 0; distribution < totals.histograms().size(); distribution++) {
+            KeyedTotals histogram = totals.histograms().get(distribution);
+            for (int cell = 0; cell < histogram.size(); cell++) {
+                byte[] key = histogram.keys().get(cell);
+                if (kept.groups().keys().find(key, 0, GroupKeyBuilder.skip(types, key)) != NumberedKeySet.ABSENT) {
+                    kept.histograms().get(distribution).add(histogram, cell);
+                }
+            }
+        }
+        return kept;
     }
 
     /** The result is void after the next {@link #narrow}. */

@@ -131,6 +131,8 @@ final class SiteNode {
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
+        log.serveScansWith(cube.scanServer());
+        cube.shareScansWith(log::followers);
         catalog = new CompiledCatalog(log, schemas.founding(), place(), cube::keepFor);
         // A fleet that this log's schema does not fit is forged, and says nothing about where the site stands.
         var standing = new FleetStandingCheck(

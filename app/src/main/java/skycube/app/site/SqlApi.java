@@ -177,7 +177,8 @@ final class SqlApi {
             return answer(plan, span, List.of(), nothing.evaluate(), isSettled);
         }
 
-        var groups = new LocalQueryTotals(plan, place, await(look.load(), deadline));
+        var load = plan.listsAll() ? look.load() : look.load(some -> LocalQueryTotals.contenders(plan, place, some));
+        var groups = new LocalQueryTotals(plan, place, await(load, deadline));
         Result result = groups.evaluate();
         for (var ranges = groups.rangesToSplit(result); !ranges.isEmpty(); ranges = groups.rangesToSplit(result)) {
             groups.narrow(await(look.split(ranges), deadline));

@@ -14,6 +14,7 @@ import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
 import skycube.cube.WindowSeries;
 import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.PickedRecords;
 import skycube.cube.aggregate.RecordPicker;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.duckdb.DuckDbException;
@@ -100,13 +101,12 @@ class DuckDbExpressionEvaluatorTest {
         for (int line = 0; line < PATHS.size(); line++) {
             batch.add(MIDNIGHT + 1_000L * line, "a.example", PATHS.get(line), 200, line, 1);
         }
+        var lines = new PickedRecords(ViewLocationSpecializer.bind(plan.view(), PLACE));
         var picker = new RecordPicker(
-                ViewLocationSpecializer.bind(plan.view(), PLACE),
-                new DuckDbExpressionEvaluator(POOL, new ExpressionOwners(() -> Catalog.EMPTY)),
-                () -> false);
-        picker.gather(new PositionedBatch(1, 0, batch.build()));
-        picker.pick(Aggregator.ALL_TIME);
-        return new LocalQueryTotals(plan, PLACE, picker.toPartial())
+                lines, new DuckDbExpressionEvaluator(POOL, new ExpressionOwners(() -> Catalog.EMPTY)), () -> false);
+        picker.add(new PositionedBatch(1, 0, batch.build()), Aggregator.ALL_TIME);
+        picker.finish();
+        return new LocalQueryTotals(plan, PLACE, lines.toPartial())
                 .evaluate().page(0, 100).stream()
                         .map(row -> ((Row.Exact) row.values().getFirst()).value())
                         .toList();

@@ -57,7 +57,7 @@ public record EncodedTotals(byte[] totals, byte[] values) {
         return new EncodedTotals(totalsOf(partial), values.toArray());
     }
 
-    static byte[] totalsOf(PartialTotals partial) {
+    public static byte[] totalsOf(PartialTotals partial) {
         var totals = new ByteWriter();
         write(partial.groups(), totals);
         partial.histograms().forEach(histogram -> write(histogram, totals));
@@ -194,12 +194,12 @@ public record EncodedTotals(byte[] totals, byte[] values) {
         }
     }
 
-    private static byte[] pack(byte[] plain) {
+    static byte[] pack(byte[] plain) {
         byte[] body = plain.length < MIN_PACKED_BYTES ? plain : PooledZstd.compress(plain, 0, plain.length);
         return new ByteWriter().varint(plain.length).raw(body, 0, body.length).toArray();
     }
 
-    private static byte[] unpack(byte[] packed) {
+    static byte[] unpack(byte[] packed) {
         var in = new ByteReader(packed);
         int size = in.below(Integer.MAX_VALUE);
         byte[] body = in.raw(in.remaining());

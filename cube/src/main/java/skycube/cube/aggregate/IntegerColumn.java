@@ -61,6 +61,8 @@ final class IntegerColumn extends DictionaryColumn {
     private void compute(Batch batch) {
         switch (column) {
             case Column.Level level -> coarsen(level, batch.integers(level.source()), batch.size());
+            case Column.Time time
+            when time.equals(Column.Time.BOOKED) -> System.arraycopy(batch.times(), 0, computed, 0, batch.size());
             case Column.Time time when time.isBooked() -> roundDown(time, batch.times(), batch.size(), 0);
             case Column.Time time -> {
                 int at = 0;
@@ -69,9 +71,8 @@ final class IntegerColumn extends DictionaryColumn {
                     at += part.batch().size();
                 }
             }
-            case Column.Arrival arrival -> number(arrival);
             case Column.Derived(FormulaEncoding encoding) -> encode(encoding, batch.size());
-            case Column.Field _, Column.Location _, Column.SortKey _, Column.Computed _ ->
+            case Column.Field _, Column.Arrival _, Column.Location _, Column.SortKey _, Column.Computed _ ->
                 throw new IllegalStateException(column + " is not computed");
         }
     }
@@ -82,15 +83,6 @@ final class IntegerColumn extends DictionaryColumn {
         LongBinaryOperator encoder = encoding.encoder();
         for (int record = 0; record < size; record++) {
             computed[record] = encoder.applyAsLong(first[record], last[record]);
-        }
-    }
-
-    private void number(Column.Arrival arrival) {
-        int at = 0;
-        for (PositionedBatch part : columns.parts()) {
-            for (int line = 0; line < part.batch().size(); line++) {
-                computed[at++] = arrival == Column.Arrival.LINE ? line : part.position();
-            }
         }
     }
 

@@ -2,8 +2,11 @@ package skycube.cube.aggregate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import skycube.cube.Column;
 
 /**
@@ -13,6 +16,9 @@ import skycube.cube.Column;
  */
 public final class LikeMatcher implements TextMatcher {
     static final int NO_MATCH = -1;
+
+    /** The search for a clue may compare each byte of a text with each of its own. */
+    private static final int MAX_CLUE_BYTES = 16;
 
     /** Finds one piece of a pattern. */
     interface Search {
@@ -33,6 +39,15 @@ public final class LikeMatcher implements TextMatcher {
         first = pieces[0].getBytes(UTF_8);
         inner = innerPieces(pattern).stream().map(LikeMatcher::searchFor).toArray(Search[]::new);
         last = hasPercent ? pieces[pieces.length - 1].getBytes(UTF_8) : new byte[0];
+    }
+
+    /** Some bytes, each as a character, that every text holds which matches the pattern. */
+    public static String clueOf(String pattern) {
+        byte[] longest = Stream.of(pattern.split("[%_]"))
+                .max(Comparator.comparingInt(String::length))
+                .orElse("")
+                .getBytes(UTF_8);
+        return new String(longest, 0, Math.min(longest.length, MAX_CLUE_BYTES), StandardCharsets.ISO_8859_1);
     }
 
     /**

@@ -2,33 +2,32 @@ package skycube.cube.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
 import skycube.cube.BatchJoiner;
 import skycube.cube.Column;
+import skycube.cube.Filter;
 import skycube.cube.GroupKeyBuilder;
-import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
 import skycube.cube.RecordListingSpec;
 import skycube.cube.RecordListingSpec.ByColumn;
 import skycube.cube.RecordListingSpec.ByScalar;
+import skycube.cube.RecordOrigins;
 import skycube.cube.ScalarExpression;
 import skycube.cube.Span;
-import skycube.cube.View;
 
-/** Keeps a view's {@link RecordListingSpec} among the batches that it is shown, in any order. Only one thread at a time may use it. */
+/**
+ * Finds the lines for some {@link PickedRecords} in the batches that it is shown, in any order. It first tests the columns that rule
+ * records out, so the other columns, and the times of a sorted block, are decoded only if a record is left. Only one thread at a time may use it.
+ */
 public final class RecordPicker {
-    private static final long PICK_OVERHEAD_BYTES = 80;
-
-    private record Pick(byte[] sortKey, byte[] key, long position) {
-        long bytes() {
-            return PICK_OVERHEAD_BYTES + sortKey.length + key.length;
-        }
-    }
+    /** Joining batches costs a lookup of each of their texts, which only tiny ones repay. */
+    private static final long SMALL_BATCH_BYTES = 16 << 10;
 
     /** Appends one column of a key, for the record at that place in the selection. */
     private interface KeyPart {
@@ -38,47 +37,45 @@ public final class RecordPicker {
     private final BatchColumnCache columns = new BatchColumnCache();
     private final BatchJoiner joiner = new BatchJoiner();
     private final SelectionVector selection = new SelectionVector();
-    /** The last in the order is at its head. */
-    private final PriorityQueue<Pick> picks =
-            new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.sortKey, a.sortKey));
-
-    private final View view;
+    private final PickedRecords picked;
     private final RecordListingSpec listing;
-    private final FilterCompiler.Condition filter;
-    private final List<RecordListingSpec.Sort> order;
     private final ScalarExpression.Evaluator evaluator;
     private final BooleanSupplier isAbandoned;
-    private long memoryBytes;
+    private final long gatheredBytes;
+    private final TimeSplit filter;
+    private Span gatheredSpan = Aggregator.ALL_TIME;
 
-    /** @param view bound by {@link ViewLocationSpecializer} */
-    public RecordPicker(View view, ScalarExpression.Evaluator evaluator, BooleanSupplier isAbandoned) {
-        this.view = view;
-        this.listing = requireNonNull(view.listing());
-        this.filter = new FilterCompiler(columns).of(view.filter());
-        this.order = Stream.concat(
-                        listing.order().stream(),
-                        RecordListingSpec.TIES.stream().map(tie -> new ByColumn(tie, false)))
-                .toList();
+    /** A filter in two parts, of which the first tests no time. */
+    private record TimeSplit(FilterCompiler.Condition timeless, FilterCompiler.Condition timed) {}
+
+    public RecordPicker(PickedRecords picked, ScalarExpression.Evaluator evaluator, BooleanSupplier isAbandoned) {
+        this.picked = picked;
+        this.listing = requireNonNull(picked.view().listing());
         this.evaluator = evaluator;
         this.isAbandoned = isAbandoned;
+        this.filter = compile(picked.view().filter());
+        // Each evaluation of an expression is a call to another process.
+        gatheredBytes = listing.scalars().findAny().isPresent() ? Aggregator.MAX_GATHERED_BYTES : SMALL_BATCH_BYTES;
     }
 
-    /** The term that decides most. Without an order of its own, that is the booked time. */
-    public RecordListingSpec.Sort leadingSort() {
-        return order.stream()
-                .filter(sort -> !(sort instanceof ByColumn(var column, var _) && isConstant(column)))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    /** Takes a batch for the next {@link #pick}, and says whether that is due. */
-    public boolean gather(PositionedBatch booked) {
+    /** Looks at those of the batch's records that are booked in the span, now or by {@link #finish}. */
+    public void add(PositionedBatch booked, Span span) {
+        if (!span.equals(gatheredSpan) || booked.origins() != null) {
+            finish();
+            gatheredSpan = span;
+        }
+        if (booked.origins() instanceof Supplier<RecordOrigins> origins) {
+            pickFromBlock(booked, origins);
+            return;
+        }
         joiner.add(booked);
-        return joiner.memoryBytes() >= Aggregator.MAX_GATHERED_BYTES;
+        if (joiner.memoryBytes() >= gatheredBytes) {
+            finish();
+        }
     }
 
-    /** Looks at those of the gathered records that are booked in the span. */
-    public void pick(Span span) {
+    /** Looks at the batches that still wait. */
+    public void finish() {
         if (joiner.size() == 0) {
             return;
         }
@@ -86,29 +83,52 @@ public final class RecordPicker {
         Batch batch = joiner.take();
         columns.turnTo(batch, parts);
         selection.selectAll(batch.size());
-        selection.keepBetween(batch.times(), span.start(), span.end() - 1);
-        filter.narrow(selection);
-        listing.conditions().forEach(this::narrow);
-        if (selection.size > 0 && listing.limit() > 0) {
-            offerSelection();
+        selection.keepBetween(batch.times(), gatheredSpan.start(), gatheredSpan.end() - 1);
+        TimeSplit cutoff = compile(picked.cutoff());
+        narrow(List.of(cutoff.timed, filter.timed, cutoff.timeless, filter.timeless));
+        offerSelection(new RecordOrigins(
+                record -> batch.times()[record],
+                record -> record,
+                parts.stream().mapToLong(PositionedBatch::position).toArray(),
+                RecordOrigins.endsOf(
+                        parts.stream().mapToInt(part -> part.batch().size()))));
+    }
+
+    /** All records of a sorted block are booked in the slice that begins at its {@code sealedBefore}. */
+    private void pickFromBlock(PositionedBatch block, Supplier<RecordOrigins> findOrigins) {
+        if (!picked.narrowed(gatheredSpan).contains(block.sealedBefore())) {
+            return;
+        }
+        Batch batch = block.batch();
+        columns.turnTo(batch, List.of(block));
+        selection.selectAll(batch.size());
+        TimeSplit cutoff = compile(picked.cutoff());
+        narrow(List.of(cutoff.timeless, filter.timeless));
+        if (selection.size > 0) {
+            RecordOrigins origins = findOrigins.get();
+            long[] times = new long[batch.size()];
+            for (int place = 0; place < selection.size; place++) {
+                times[selection.records[place]] = origins.time(selection.records[place]);
+            }
+            var timed = new PositionedBatch(0, block.sealedBefore(), new Batch(batch.size(), times, batch.columns()));
+            joiner.add(timed);
+            columns.turnTo(joiner.take(), List.of(timed));
+            narrow(List.of(cutoff.timed, filter.timed));
+            offerSelection(origins);
         }
     }
 
-    public boolean isFull() {
-        return picks.size() == listing.limit();
+    private TimeSplit compile(Filter whole) {
+        var compiler = new FilterCompiler(columns);
+        var byTime = (whole instanceof Filter.And(var terms) ? terms.stream() : Stream.of(whole))
+                .collect(Collectors.partitioningBy(term -> term.columns().anyMatch(Column.Time.class::isInstance)));
+        return new TimeSplit(
+                compiler.of(new Filter.And(requireNonNull(byTime.get(false)))),
+                compiler.of(new Filter.And(requireNonNull(byTime.get(true)))));
     }
 
-    public long memoryBytes() {
-        return memoryBytes;
-    }
-
-    /** Each record that was picked is a group. */
-    public PartialTotals toPartial() {
-        PartialTotals partial = PartialTotals.empty(view.shape());
-        for (Pick pick : picks) {
-            partial.groups().set(partial.groups().row(pick.key, 0, pick.key.length), 0, pick.position);
-        }
-        return partial;
+    private void narrow(List<FilterCompiler.Condition> conditions) {
+        conditions.forEach(condition -> condition.narrow(selection));
     }
 
     private void narrow(ScalarExpression condition) {
@@ -126,47 +146,48 @@ public final class RecordPicker {
         selection.size = kept;
     }
 
-    private void offerSelection() {
-        List<KeyPart> terms = order.stream().map(this::partOf).toList();
-        List<KeyPart> keys = view.keys().stream()
-                .map(column -> column instanceof Column.SortKey(int term) ? terms.get(term) : partOf(column, false))
+    private void offerSelection(RecordOrigins origins) {
+        listing.conditions().forEach(this::narrow);
+        if (selection.size == 0) {
+            return;
+        }
+        List<KeyPart> terms =
+                picked.order().stream().map(sort -> partOf(sort, origins)).toList();
+        List<KeyPart> keys = picked.view().keys().stream()
+                .map(column ->
+                        column instanceof Column.SortKey(int term) ? terms.get(term) : partOf(column, false, origins))
                 .toList();
-        long[] positions = columns.integer(Column.Arrival.POSITION).values();
+        List<KeyPart> lead =
+                picked.leadingSort() instanceof ByColumn by ? List.of(partOf(by.column(), false, origins)) : List.of();
         var sortKey = new GroupKeyBuilder();
         var key = new GroupKeyBuilder();
-        for (int place = 0; place < selection.size; place++) {
+        // Times mostly rise within a batch, so in that direction the newest lines would each push out the one before.
+        boolean isBackwards = picked.leadingSort().descending();
+        for (int step = 0; step < selection.size; step++) {
+            int place = isBackwards ? selection.size - 1 - step : step;
             build(sortKey, terms, place);
-            if (!isFull() || precedesLast(sortKey)) {
-                build(key, keys, place);
-                keep(new Pick(sortKey.toArray(), key.toArray(), positions[selection.records[place]]));
+            if (picked.admits(sortKey.bytes(), sortKey.length())) {
+                byte[] leadBytes = build(key, lead, place).toArray();
+                picked.add(new PickedRecords.Line(
+                        sortKey.toArray(),
+                        leadBytes,
+                        build(key, keys, place).toArray(),
+                        origins.position(selection.records[place])));
             }
         }
     }
 
-    private static boolean isConstant(Column column) {
-        return column instanceof Column.Location || column == Column.Arrival.SITE;
-    }
-
-    private static void build(GroupKeyBuilder key, List<KeyPart> parts, int place) {
+    private static GroupKeyBuilder build(GroupKeyBuilder key, List<KeyPart> parts, int place) {
         key.clear();
         for (KeyPart part : parts) {
             part.appendTo(key, place);
         }
+        return key;
     }
 
-    private boolean precedesLast(GroupKeyBuilder sortKey) {
-        byte[] last = picks.element().sortKey;
-        return Arrays.compareUnsigned(sortKey.bytes(), 0, sortKey.length(), last, 0, last.length) < 0;
-    }
-
-    private void keep(Pick pick) {
-        memoryBytes += pick.bytes() - (isFull() ? picks.remove().bytes() : 0);
-        picks.add(pick);
-    }
-
-    private KeyPart partOf(RecordListingSpec.Sort sort) {
+    private KeyPart partOf(RecordListingSpec.Sort sort, RecordOrigins origins) {
         return switch (sort) {
-            case ByColumn(var column, boolean descending) -> partOf(column, descending);
+            case ByColumn(var column, boolean descending) -> partOf(column, descending, origins);
             case ByScalar(var value, boolean descending) -> {
                 var arguments = ScalarArguments.of(value, columns, selection);
                 var use = descending ? ScalarExpression.Use.DESCENDING : ScalarExpression.Use.ASCENDING;
@@ -179,11 +200,15 @@ public final class RecordPicker {
         };
     }
 
-    private KeyPart partOf(Column named, boolean descending) {
-        if (isConstant(named)) {
+    private KeyPart partOf(Column named, boolean descending, RecordOrigins origins) {
+        if (PickedRecords.isConstant(named)) {
             // As a term of the order, any constant does.
             byte[] site = new GroupKeyBuilder().text(listing.site()).toArray();
             return (key, _) -> key.encoded(site, 0, site.length);
+        }
+        if (named instanceof Column.Arrival) {
+            IntToLongFunction value = named == Column.Arrival.LINE ? origins::line : origins::position;
+            return (key, place) -> key.integer(value.applyAsLong(selection.records[place]));
         }
         DictionaryColumn column = columns.coded(named);
         return (sortKey, place) -> {

@@ -29,14 +29,17 @@ enum PeerCall {
     /** Nothing, for a {@link ReadIndex.Report}. */
     READ_INDEX(_ -> Duration.ofSeconds(1)),
     /** Nothing, for the schema with which the site's log began. */
-    SCHEMA(_ -> Duration.ofSeconds(3));
+    SCHEMA(_ -> Duration.ofSeconds(3)),
+    /** A request and its reply, as for a {@link skycube.site.ScanPeer}. */
+    SCAN(_ -> Duration.ofSeconds(30));
 
     /** Each lane has a connection of its own, so that a status never waits behind a large batch or a slow disk. */
     enum Lane {
         CONTROL,
         BATCHES,
         PANES,
-        FILES
+        FILES,
+        SCANS
     }
 
     /** The serving side. */
@@ -62,6 +65,7 @@ enum PeerCall {
         return switch (this) {
             case STATUS, CONFIGURE, ATTEMPT, READ_INDEX, SCHEMA -> Lane.CONTROL;
             case FORWARD -> Lane.BATCHES;
+            case SCAN -> Lane.SCANS;
             case PANE -> Lane.PANES;
             case CHECKPOINT, SEGMENT, ROLL_UP -> Lane.FILES;
         };

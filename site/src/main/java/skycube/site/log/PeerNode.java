@@ -20,6 +20,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
+import skycube.site.ScanPeer;
 import skycube.site.ingest.UnsequencedRequestOutcomes;
 import skycube.site.log.port.FailedAtPeerException;
 import skycube.site.log.port.NodeTls;
@@ -35,7 +36,7 @@ import skycube.wire.LogHistory;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
 final class PeerNode
-        implements SegmentRepairer.Source, PaneCopySource, RollUpCopySource, UnsequencedRequestOutcomes.Peer {
+        implements SegmentRepairer.Source, PaneCopySource, RollUpCopySource, ScanPeer, UnsequencedRequestOutcomes.Peer {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -220,6 +221,11 @@ final class PeerNode
                         .varint(span.start())
                         .varint(span.end())
                         .varint(offset));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> scan(byte[] request) {
+        return make(PeerCall.SCAN, request);
     }
 
     CompletableFuture<byte[]> configure(SiteSettings changes) {

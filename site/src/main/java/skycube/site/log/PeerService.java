@@ -9,13 +9,15 @@ import skycube.cube.FileOperations;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.RollUpCopySource;
+import skycube.site.ScanPeer;
 import skycube.site.log.raft.RunningRatisServer;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.SchemaFormat;
 
 /** Answers the other nodes' {@link PeerCall}s. Safe for any thread. */
-record PeerService(LogComponents parts, DiskHealthTracker diskHealth, CommandRouter commands, long fieldsDigest) {
+record PeerService(
+        LogComponents parts, DiskHealthTracker diskHealth, CommandRouter commands, long fieldsDigest, ScanPeer scans) {
     CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
         var in = new ByteReader(request);
         return switch (call) {
@@ -43,6 +45,7 @@ record PeerService(LogComponents parts, DiskHealthTracker diskHealth, CommandRou
                 parts.attempts
                         .hasFailedHere(in.fixed(), in.fixed())
                         .thenApply(failed -> new ByteWriter().flag(failed).toArray());
+            case SCAN -> scans.scan(request);
             case SCHEMA -> CompletableFuture.completedFuture(SchemaFormat.encode(parts.config.schema()));
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };

@@ -24,6 +24,7 @@ import skycube.site.Lease;
 import skycube.site.LeaseRequest;
 import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
+import skycube.site.ScanPeer;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
 import skycube.site.ingest.UnsequencedRequestOutcomes;
@@ -36,6 +37,7 @@ import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.PossibleLosses;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Catalog;
+import skycube.wire.Feature;
 import skycube.wire.LogHistory;
 import skycube.wire.NodeInfo;
 import skycube.wire.SignedEntry;
@@ -66,6 +68,8 @@ public final class ReplicatedLog implements SiteLog {
     private final RequestDrainer drainer;
     private final PeerService service;
     private final BackgroundLoops loops;
+    private volatile ScanPeer scanServer =
+            _ -> CompletableFuture.failedFuture(new IOException("this node is starting"));
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
 
     private ReplicatedLog(LogConfig config, LogEnvironment environment) {
@@ -74,7 +78,12 @@ public final class ReplicatedLog implements SiteLog {
         commands = new CommandRouter(parts, diskHealth);
         retrier = new LeaderChangeRetrier(() -> environment.now().elapsed());
         drainer = new RequestDrainer(parts.arrivals, commands);
-        service = new PeerService(parts, diskHealth, commands, SchemaFieldsCheck.digest(config.schema()));
+        service = new PeerService(
+                parts,
+                diskHealth,
+                commands,
+                SchemaFieldsCheck.digest(config.schema()),
+                request -> scanServer.scan(request));
         loops = new BackgroundLoops(parts.supervisor::onFailure);
     }
 
@@ -305,6 +314,20 @@ public final class ReplicatedLog implements SiteLog {
     /** The other two nodes' copies of the long-term roll-up. */
     public List<RollUpCopySource> peersRollUps() {
         return List.copyOf(parts.peers.all());
+    }
+
+    /** The other nodes that are in reach and do not lead, once the fleet lets them scan. */
+    public List<ScanPeer> followers() {
+        if (catalog().fleet().filter(Feature.SHARED_SCANS::isOnIn).isEmpty()) {
+            return List.of();
+        }
+        return List.copyOf(parts.peers.all().stream()
+                .filter(peer -> peer.status().filter(status -> !status.leads()).isPresent())
+                .toList());
+    }
+
+    public void serveScansWith(ScanPeer server) {
+        scanServer = server;
     }
 
     /** By the name of each other node, what opens a tunnel to it. */

@@ -6,7 +6,7 @@ import skycube.site.log.store.SegmentSorter.Step;
 /** Decides which segments are due to be sorted, and whether this node does it or waits to copy them. Not safe for several threads. */
 final class SegmentSortPolicy {
     /**
-     * Searches for log lines and exports need records in the order of the log, and mostly ask for the newest. So a busy site keeps those
+     * Exports need records in the order of the log, and mostly ask for the newest. So a busy site keeps those
      * plain, which also keeps this work out of the first minutes of a surge.
      */
     static final long BUSY_DELAY_MILLIS = Long.getLong("skycube.log.sortDelayMillis", 600_000);

@@ -32,6 +32,7 @@ import skycube.site.CommittedRecords;
 import skycube.site.Cube;
 import skycube.site.PaneCopySource;
 import skycube.site.RollUpCopySource;
+import skycube.site.ScanPeer;
 import skycube.site.SilentProducers;
 import skycube.site.SiteLog;
 import skycube.wire.Feature;
@@ -109,6 +110,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     private final LiveEventQueue eventQueue;
     private final WindowLoadRunner loads;
     private final SpanSnapshotReader.Desk desk;
+    private final ScanServer scanServer;
     private final AtomicLong generationSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
@@ -161,7 +163,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
                 parts.records, panes, rollUpReader, retained, scanner, lister, scalars, retained::replacedBefore);
         loads = new WindowLoadRunner(lastingReader, panes, parts.executor, parts.settings.threads());
         desk = new SpanSnapshotReader.Desk(
-                reader, parts.records, new BoundedTaskExecutor(parts.executor, 1), parts.settings.lookBytes());
+                reader, parts.records, new BoundedTaskExecutor(parts.executor, 1), scanner, parts.settings);
+        scanServer = new ScanServer(parts, () -> schema.get(), () -> logPosition, scanner, lister);
         increments = new TotalsSinceCut(parts.settings.incrementBytes());
         live = new LiveTotals(
                 LiveTotalsSnapshot.NOTHING,
@@ -297,6 +300,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     public void followFleet(Supplier<Optional<Fleet>> fleet) {
         panes.storeBoundsWhile(
                 () -> fleet.get().filter(Feature.PANE_BOUNDS::isOnIn).isPresent());
+    }
+
+    /** @param followers the other nodes that are in reach and do not lead. They scan for questions */
+    public void shareScansWith(Supplier<List<ScanPeer>> followers) {
+        scanner.shareScansWith(followers);
+    }
+
+    /** Scans for the other nodes. */
+    public ScanServer scanServer() {
+        return scanServer;
     }
 
     /** Without this call, the roll-up goes by the schema with which the log began. */

@@ -1,14 +1,22 @@
 package skycube.site.views;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
+import skycube.cube.aggregate.EncodedTotals;
+import skycube.cube.aggregate.RangeSplitter;
 import skycube.site.CommittedRecords;
 import skycube.site.SilentProducers;
 
@@ -30,9 +38,44 @@ public final class SpanSnapshotReader {
     private final long through;
     private final long late;
     private final int silentProducers;
+    /** The exact values that the load has read, if all found room. */
+    private volatile @Nullable Collection<Supplier<byte[]>> values;
 
     /** What all looks share. */
-    record Desk(ViewReader reader, Supplier<CommittedRecords> records, BoundedTaskExecutor lane, long maxBytes) {}
+    record Desk(
+            ViewReader reader,
+            Supplier<CommittedRecords> records,
+            BoundedTaskExecutor lane,
+            RecordScanner scanner,
+            CubeSettings settings) {}
+
+    /** One attempt at a load. */
+    private final class Load implements Consumer<EncodedTotals> {
+        private final PartitioningTotalsMerger merger;
+        private final SpillingByteStore valueStore = newStore();
+        private final Queue<Supplier<byte[]>> keptValues = new ConcurrentLinkedQueue<>();
+        private volatile boolean keepsValues = !view.result().distributions().isEmpty();
+
+        Load(@Nullable UnaryOperator<PartialTotals> contenders) {
+            merger = new PartitioningTotalsMerger(
+                    new PartitioningTotalsMerger.Setup(view.result().shape(), contenders, newStore(), desk.scanner),
+                    desk.settings.lookBytes());
+        }
+
+        @Override
+        public void accept(EncodedTotals chunk) {
+            merger.add(chunk.totals());
+            if (keepsValues
+                    && valueStore.keep(chunk.values()).map(keptValues::add).isEmpty()) {
+                keepsValues = false;
+                keptValues.clear();
+            }
+        }
+
+        private SpillingByteStore newStore() {
+            return new SpillingByteStore(desk.settings.lookBytes() / 4, desk.settings.spill());
+        }
+    }
 
     SpanSnapshotReader(
             SiteSpecializedView view, Span span, LiveTotalsSnapshot snapshot, SilentProducers silence, Desk desk) {
@@ -66,13 +109,47 @@ public final class SpanSnapshotReader {
         return silentProducers;
     }
 
+    /** All groups. */
     public CompletableFuture<PartialTotals> load() {
-        return run(ask -> desk.reader.totals(ask, new SpillingTotalsMerger.Refusal(desk.maxBytes)));
+        return load(null);
     }
 
-    /** One {@link RangeSplit#of} for each range, in their order. */
+    /**
+     * If the groups outgrow the memory, they spill, and the result has only some.
+     *
+     * @param contenders gives those of some groups that may be in the answer, whatever other groups there are. Any thread may call it
+     */
+    public CompletableFuture<PartialTotals> load(@Nullable UnaryOperator<PartialTotals> contenders) {
+        if (view.view().listsRecords()) {
+            return run(ask -> desk.reader.totals(ask, SpillingTotalsMerger.Refusal.NEVER));
+        }
+        var part = view.result().distributions().isEmpty() ? ChunkPartSelector.TOTALS : ChunkPartSelector.BOTH;
+        return run(ask -> {
+            Load load = desk.reader.readWithFollowers(
+                    ask,
+                    part,
+                    () -> new Load(
+                            contenders == null
+                                    ? null
+                                    : groups -> {
+                                        RecordScanner.requireWanted(ask.isAbandoned());
+                                        return contenders.apply(groups);
+                                    }));
+            values = load.keepsValues ? load.keptValues : null;
+            return load.merger.finish();
+        });
+    }
+
+    /** One {@link RangeSplit#of} for each range, in their order. It reads no record again, unless the load had no room for its values. */
     public CompletableFuture<List<RangeSplit>> split(List<DistributionValueRange> ranges) {
-        return run(ask -> desk.reader.splits(ask, ranges));
+        if (!(values instanceof Collection<Supplier<byte[]>> kept)) {
+            return run(ask -> desk.reader.splits(ask, ranges));
+        }
+        return run(_ -> {
+            var splitter = new RangeSplitter(ranges);
+            kept.forEach(chunk -> splitter.add(chunk.get()));
+            return splitter.splits();
+        });
     }
 
     private <T> CompletableFuture<T> run(Function<ViewReader.Ask, T> read) {

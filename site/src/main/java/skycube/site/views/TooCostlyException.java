@@ -15,6 +15,11 @@ public final class TooCostlyException extends RuntimeException {
         return new TooCostlyException("an expression over the records is too costly: " + reason);
     }
 
+    static TooCostlyException ofSpill() {
+        return new TooCostlyException("the query's groups fit neither this node's memory nor its spare disk: "
+                + "narrow its WHERE, group by coarser columns, or ask for a shorter span");
+    }
+
     static TooCostlyException ofLines(long maxBytes) {
         return new TooCostlyException("the log lines take more than " + maxBytes
                 + " bytes at this site: lower the LIMIT, or select fewer columns");

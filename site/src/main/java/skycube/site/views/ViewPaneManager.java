@@ -15,10 +15,12 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skycube.cube.ByteReader;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
@@ -143,6 +145,38 @@ final class ViewPaneManager {
                 compute(span, unstored(Stream.concat(Stream.of(asker), others), span), snapshot);
             }
         }
+    }
+
+    /** As {@link #repair} for each of those slices, which are a one-time question's. The followers compute some of them. */
+    void repairWithFollowers(
+            SiteSpecializedView asker,
+            List<Long> slices,
+            LiveTotalsSnapshot snapshot,
+            LongFunction<Set<Long>> readers) {
+        var work = new StripeQueue.FollowersWork() {
+            @Override
+            public Optional<View> viewOf(Span slice) {
+                return unstored(Stream.of(asker), slice).stream().findFirst().map(SiteSpecializedView::view);
+            }
+
+            @Override
+            public void take(Span slice, ByteReader reply) {
+                synchronized (lockOf(slice.start())) {
+                    List<SiteSpecializedView> views = unstored(Stream.of(asker), slice);
+                    write(
+                            slice,
+                            views,
+                            snapshot,
+                            writer -> ScanServer.chunksOf(reply).forEach(chunk -> writer.add(views.getFirst(), chunk)));
+                }
+            }
+        };
+        scanner.shareWithFollowers(
+                slices.stream().map(PaneLength.SLICE::around).toList(),
+                snapshot.sealedBefore(),
+                work,
+                share -> share.scan(
+                        slice -> repair(asker, slice.start(), snapshot, () -> readers.apply(slice.start()))));
     }
 
     /**
@@ -301,7 +335,7 @@ final class ViewPaneManager {
         return lacking(List.copyOf(byId.values()), span);
     }
 
-    private boolean isAskedOnce(SiteSpecializedView view, long slice) {
+    boolean isAskedOnce(SiteSpecializedView view, long slice) {
         return questions.getOrDefault(view.id(), List.of()).stream()
                 .anyMatch(windows -> windows.window(windows.first()).contains(slice));
     }

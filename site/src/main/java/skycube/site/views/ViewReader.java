@@ -132,6 +132,23 @@ final class ViewReader {
         });
     }
 
+    /**
+     * Hands all chunks to a new reader for each attempt, and returns the one that got them all. The followers scan too, and several
+     * threads may call the reader at once.
+     */
+    <T extends Consumer<EncodedTotals>> T readWithFollowers(Ask ask, ChunkPartSelector part, Supplier<T> newReader) {
+        return withCover(ask, plan(ask), readPlan -> {
+            T reader = newReader.get();
+            forEachSource(
+                    ask,
+                    readPlan,
+                    scan -> (_, chunks) ->
+                            scanner.chunksWithFollowers(scan, ask.snapshot.sealedBefore(), ask.view, chunks),
+                    source -> source.read(part, reader));
+            return reader;
+        });
+    }
+
     PartialTotals exactValues(Ask ask) {
         View view = ask.view.result();
         PartialTotals totals =
@@ -184,12 +201,23 @@ final class ViewReader {
         forEachSource(ask, readPlan, source -> source.read(part, reader));
     }
 
-    /** The gaps come last, as scans. Each source gives the totals of the view that was asked for, with its expressions worked out. */
     private void forEachSource(Ask ask, SpanReadPlan readPlan, Consumer<ChunkSource> action) {
+        forEachSource(
+                ask,
+                readPlan,
+                scan -> (_, reader) -> scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk)),
+                action);
+    }
+
+    /** The gaps come last, as scans. Each source gives the totals of the view that was asked for, with its expressions worked out. */
+    private void forEachSource(
+            Ask ask,
+            SpanReadPlan readPlan,
+            Function<RecordScanner.Scan, ChunkSource> scans,
+            Consumer<ChunkSource> action) {
         var sources = new ArrayList<>(readPlan.sources());
         for (Span gap : readPlan.gapSpans()) {
-            var scan = new RecordScanner.Scan(gap, ask.snapshot.position(), ask.isAbandoned);
-            sources.add((_, reader) -> scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk)));
+            sources.add(scans.apply(new RecordScanner.Scan(gap, ask.snapshot.position(), ask.isAbandoned)));
         }
         for (ChunkSource source : sources) {
             RecordScanner.requireWanted(ask.isAbandoned);
@@ -200,8 +228,13 @@ final class ViewReader {
         }
     }
 
+    /** It works out one chunk at a time, since the processes for expressions are few. */
     private ChunkSource projected(ChunkSource source, ComputedColumnProjection projection) {
-        return (part, reader) -> source.read(part, chunk -> reader.accept(projection.apply(chunk, scalars)));
+        return (part, reader) -> source.read(part, chunk -> {
+            synchronized (reader) {
+                reader.accept(projection.apply(chunk, scalars));
+            }
+        });
     }
 
     /** A span whose seal the log has forgotten has expired, even if panes remain: its answer could not name the seal. */

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.DistributionValueRange;
@@ -34,6 +35,8 @@ final class WindowLoadRunner {
 
     /** A sweep of so many takes some tens of milliseconds, and a new leader's thousands make work for all threads. */
     private static final int MOST_LOADS_PER_SWEEP = 1_024;
+    /** In one turn of a one-time question. The followers help only with a turn of several. */
+    private static final int SLICES_PER_THREAD_OF_QUESTION = 16;
 
     /**
      * @param largeReads for the loads that have outgrown {@link #SMALL_BYTES}, so that no small one waits for a flood's
@@ -273,10 +276,14 @@ final class WindowLoadRunner {
             then.run();
             return;
         }
-        int count = Math.min(threads, gaps.size());
-        CompletableFuture.allOf(gaps.subList(0, count).stream()
-                        .map(slice -> CompletableFuture.runAsync(
-                                () -> panes.repair(ask.view(), slice, ask.snapshot(), () -> readersOf(slice)), lane))
+        boolean isQuestion = panes.isAskedOnce(ask.view(), gaps.getFirst());
+        int count = Math.min(isQuestion ? SLICES_PER_THREAD_OF_QUESTION * threads : threads, gaps.size());
+        List<Long> some = gaps.subList(0, count);
+        Stream<Runnable> tasks = isQuestion
+                ? Stream.of(() -> panes.repairWithFollowers(ask.view(), some, ask.snapshot(), this::readersOf))
+                : some.stream()
+                        .map(slice -> () -> panes.repair(ask.view(), slice, ask.snapshot(), () -> readersOf(slice)));
+        CompletableFuture.allOf(tasks.map(task -> CompletableFuture.runAsync(task, lane))
                         .toArray(CompletableFuture[]::new))
                 .whenCompleteAsync(
                         (_, failure) -> {

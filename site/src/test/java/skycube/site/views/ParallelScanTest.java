@@ -15,8 +15,7 @@ class ParallelScanTest {
         var scanned = new AtomicInteger();
         var late = new ArrayList<Runnable>();
 
-        ParallelScan.run(
-                Collections.nCopies(9, _ -> scanned.incrementAndGet()), late::add, 4, share -> share.scan(_ -> {}));
+        ParallelScan.run(Collections.nCopies(9, 1), late::add, 4, share -> share.scan(scanned::addAndGet));
         assertThat(scanned).hasValue(9);
         late.forEach(Runnable::run);
 
@@ -28,7 +27,7 @@ class ParallelScanTest {
         Thread caller = Thread.currentThread();
         var helperBegun = new CompletableFuture<Void>();
         var callerDone = new CompletableFuture<Void>();
-        ParallelScan.Worker worker = share -> {
+        ParallelScan.Worker<Integer> worker = share -> {
             if (Thread.currentThread() != caller) {
                 helperBegun.complete(null);
                 callerDone.join();
@@ -39,8 +38,7 @@ class ParallelScanTest {
             callerDone.complete(null);
         };
 
-        assertThatThrownBy(
-                        () -> ParallelScan.run(Collections.nCopies(2, _ -> {}), Thread::startVirtualThread, 2, worker))
+        assertThatThrownBy(() -> ParallelScan.run(Collections.nCopies(2, 1), Thread::startVirtualThread, 2, worker))
                 .hasMessage("damaged");
     }
 }

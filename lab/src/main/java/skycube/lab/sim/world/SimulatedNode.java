@@ -113,6 +113,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
                 settings));
         cube.followSchema(schema);
         cube.followFleet(() -> state.catalog().fleet());
+        cube.shareScansWith(() -> site.followersOf(this));
         var parts = new Uplink.Parts(
                 file,
                 entry(),
@@ -267,6 +268,13 @@ public final class SimulatedNode implements CatalogAndVoteLog {
             throw new IOException("the node is out of reach");
         }
         return cube().readRollUp(family, span, offset);
+    }
+
+    /** A scan takes no time here, so a reply comes at once or never. A node that is cut off from the log replies too, and is behind. */
+    CompletableFuture<byte[]> scan(byte[] request) {
+        return machine.isRunning()
+                ? CompletableFuture.supplyAsync(() -> cube().scanServer().reply(request), Runnable::run)
+                : new CompletableFuture<>();
     }
 
     /** False after a restart, however quick. */

@@ -10,6 +10,7 @@ import skycube.cube.Batch;
 import skycube.site.LeaseRequest;
 import skycube.site.Retention;
 import skycube.site.RollUpCopySource;
+import skycube.site.ScanPeer;
 import skycube.site.SiteLog;
 import skycube.site.ingest.FleetStandingCheck;
 import skycube.site.log.state.Command;
@@ -242,6 +243,14 @@ public final class SimulatedSite {
         return nodes.stream()
                 .filter(other -> other != node)
                 .<RollUpCopySource>map(other -> other::readRollUp)
+                .toList();
+    }
+
+    /** A node hears of a follower's failure only later, so those that are down or cut off are among them. */
+    List<ScanPeer> followersOf(SimulatedNode node) {
+        return nodes.stream()
+                .filter(other -> other != node)
+                .<ScanPeer>map(other -> other::scan)
                 .toList();
     }
 

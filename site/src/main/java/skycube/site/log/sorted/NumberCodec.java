@@ -31,6 +31,34 @@ public final class NumberCodec {
             .mapToLong(symbol -> (long) (symbol - (WIDTHS[symbol] << (SYMBOL_BITS - 1))) << WIDTHS[symbol])
             .toArray();
 
+    /** Numbers whose symbols have been decompressed. The low bits have a spare word at their end. */
+    record Unpacked(Predictor predictor, byte[] symbols, byte[] lowBits) {
+        int width(int index) {
+            return WIDTHS[symbols[index] & 0xff];
+        }
+
+        /** @param bit the sum of the widths before it */
+        long residual(int index, int bit) {
+            long low = (long) WORDS.get(lowBits, bit >>> 3) >>> (bit & 7);
+            return HIGH_BITS[symbols[index] & 0xff] | (low & ~(-1L << width(index)));
+        }
+
+        /** The first index from that one on whose residual is not 0, or the count of numbers. */
+        int nextNonZero(int from) {
+            int at = from;
+            for (; at + Long.BYTES <= symbols.length; at += Long.BYTES) {
+                long word = (long) WORDS.get(symbols, at);
+                if (word != 0) {
+                    return at + Long.numberOfTrailingZeros(word) / Byte.SIZE;
+                }
+            }
+            while (at < symbols.length && symbols[at] == 0) {
+                at++;
+            }
+            return at;
+        }
+    }
+
     private NumberCodec() {}
 
     /** There must be at least one, and no two may differ by 2^56 or more. */
@@ -58,25 +86,27 @@ public final class NumberCodec {
     }
 
     public static long[] read(int count, ByteReader in) {
+        Unpacked coded = unpack(count, in);
+        long[] values = residualsOf(coded);
+        coded.predictor.restore(values);
+        return values;
+    }
+
+    static Unpacked unpack(int count, ByteReader in) {
         var predictor = Predictor.read(in);
         byte[] frame = in.bytes();
         byte[] symbols = PooledZstd.decompress(frame, 0, frame.length, count);
         int length = in.count();
         byte[] lowBits = new byte[length + Long.BYTES];
         in.copyTo(lowBits, 0, length);
-        long[] values = residualsOf(symbols, lowBits);
-        predictor.restore(values);
-        return values;
+        return new Unpacked(predictor, symbols, lowBits);
     }
 
-    private static long[] residualsOf(byte[] symbols, byte[] lowBits) {
-        long[] residuals = new long[symbols.length];
-        for (int i = 0, bit = 0; i < symbols.length; i++) {
-            int symbol = symbols[i] & 0xff;
-            int width = WIDTHS[symbol];
-            long low = (long) WORDS.get(lowBits, bit >>> 3) >>> (bit & 7);
-            residuals[i] = HIGH_BITS[symbol] | (low & ~(-1L << width));
-            bit += width;
+    private static long[] residualsOf(Unpacked coded) {
+        long[] residuals = new long[coded.symbols.length];
+        for (int i = 0, bit = 0; i < residuals.length; i++) {
+            residuals[i] = coded.residual(i, bit);
+            bit += coded.width(i);
         }
         return residuals;
     }

@@ -86,6 +86,16 @@ record Predictor(Kind kind, long least, long range) {
         }
     }
 
+    /** One step of {@link #restore}. The least number stands before the first. */
+    long next(long before, long residual) {
+        if (kind == Kind.OFFSET) {
+            return least + residual;
+        }
+        return kind == Kind.DIFFERENCE
+                ? before + ZigZag.decode(residual)
+                : least + wrapped(before - least + residual - range);
+    }
+
     private long residualOf(long value, long before) {
         return switch (kind) {
             case OFFSET -> value - least;

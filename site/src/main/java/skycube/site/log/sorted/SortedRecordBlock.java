@@ -1,11 +1,15 @@
 package skycube.site.log.sorted;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import skycube.cube.Batch;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Filter;
 import skycube.cube.LazyBatchColumns;
+import skycube.cube.RecordOrigins;
 
 /**
  * Some records of one slice that are neighbours in their group's sorted order.
@@ -39,10 +43,31 @@ public record SortedRecordBlock(Summary summary, byte[] bytes) {
 
     /** Each is decoded when it is first asked for. */
     public List<Batch.Values> columns() {
+        return columnsIfAnyMayPass(Filter.all()).orElseThrow();
+    }
+
+    /** The same, unless its dictionaries show that no record passes the filter. */
+    public Optional<List<Batch.Values>> columnsIfAnyMayPass(Filter filter) {
         var in = new ByteReader(bytes);
         in.skip(in.count());
         List<Integer> starts = in.list(() -> in.skip(in.count()));
-        return LazyBatchColumns.onDemand(starts.size(), column -> readColumn(starts.get(column)));
+        var opened = new HashMap<Integer, TextCodec.Dictionary>();
+        IntFunction<TextCodec.Dictionary> dictionaries = column ->
+                opened.computeIfAbsent(column, _ -> TextCodec.read(summary.size, readerAt(starts.get(column) + 1)));
+        // A field that the block lacks is null throughout.
+        if (!new DictionaryScreen(column ->
+                        column < starts.size() ? dictionaries.apply(column).searchable() : "")
+                .mayPass(filter)) {
+            return Optional.empty();
+        }
+        return Optional.of(LazyBatchColumns.onDemand(starts.size(), column -> {
+            ByteReader coded = readerAt(starts.get(column));
+            Batch.Values values = coded.flag()
+                    ? dictionaries.apply(column).texts(summary.size)
+                    : new Batch.Integers(NumberCodec.read(summary.size, coded));
+            opened.remove(column);
+            return values;
+        }));
     }
 
     /** Picks its records' times from those of the whole group. */
@@ -54,9 +79,15 @@ public record SortedRecordBlock(Summary summary, byte[] bytes) {
         return times;
     }
 
-    private Batch.Values readColumn(int start) {
+    /** The arguments are those of the whole group. */
+    public RecordOrigins originsAmong(IndexedNumbers times, long[] positions, int[] ends) {
+        long[] numbers = numbers();
+        return new RecordOrigins(times::get, record -> (int) numbers[record], positions, ends);
+    }
+
+    private ByteReader readerAt(int start) {
         var in = new ByteReader(bytes);
         in.skip(start);
-        return in.flag() ? TextCodec.read(summary.size, in) : new Batch.Integers(NumberCodec.read(summary.size, in));
+        return in;
     }
 }

@@ -61,20 +61,32 @@ final class TextCodec {
         NumberCodec.write(uses, uses.length, out);
     }
 
-    static Batch.Texts read(int size, ByteReader in) {
-        int[] offsets = new int[in.below(size + 1) + 1];
+    /**
+     * A column whose entries have been decompressed.
+     *
+     * @param searchable the same bytes, since Java searches only a string with vector instructions
+     * @param uses the rest of the column
+     */
+    record Dictionary(int entries, byte[] ended, String searchable, ByteReader uses) {
+        /** Call it once. */
+        Batch.Texts texts(int size) {
+            int[] offsets = new int[entries + 1];
+            byte[] bytes = new byte[ended.length];
+            for (int entry = 0; entry < entries; entry++) {
+                int from = offsets[entry] + entry;
+                offsets[entry + 1] = searchable.indexOf(END_OF_ENTRY & 0xff, from) - entry;
+                System.arraycopy(ended, from, bytes, offsets[entry], offsets[entry + 1] - offsets[entry]);
+            }
+            return new Batch.Texts(entries, bytes, offsets, codesOf(NumberCodec.read(size, uses)));
+        }
+    }
+
+    static Dictionary read(int size, ByteReader in) {
+        int entries = in.below(size + 1);
         int length = in.below(Integer.MAX_VALUE);
         byte[] frame = in.bytes();
         byte[] ended = PooledZstd.decompress(frame, 0, frame.length, length);
-        // Java searches only a string with vector instructions.
-        String searchable = new String(ended, StandardCharsets.ISO_8859_1);
-        byte[] bytes = new byte[length];
-        for (int entry = 0; entry < offsets.length - 1; entry++) {
-            int from = offsets[entry] + entry;
-            offsets[entry + 1] = searchable.indexOf(END_OF_ENTRY & 0xff, from) - entry;
-            System.arraycopy(ended, from, bytes, offsets[entry], offsets[entry + 1] - offsets[entry]);
-        }
-        return new Batch.Texts(offsets.length - 1, bytes, offsets, codesOf(NumberCodec.read(size, in)));
+        return new Dictionary(entries, ended, new String(ended, StandardCharsets.ISO_8859_1), in);
     }
 
     private void writeEntries(int[] entries, int count, ByteWriter out) {

@@ -122,6 +122,16 @@ public final class SegmentStore implements RecordWriter {
                 .toList();
     }
 
+    /** A stripe is about one segment. */
+    @Override
+    public synchronized long[] stripeStarts(Span span) {
+        return index.segmentsIn(span).stream()
+                .mapToLong(segment -> segment.within(span).firstKey())
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
     private static void scan(SegmentRangeReader rangeReader, Consumer<PositionedBatch> reader) {
         rangeReader.forEach(SegmentSection::records, batches -> batches.forEachOrdered(reader));
     }

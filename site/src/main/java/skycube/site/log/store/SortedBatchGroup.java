@@ -5,14 +5,19 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
 import skycube.cube.ByteReader;
 import skycube.cube.FileOperations;
 import skycube.cube.PositionedBatch;
+import skycube.cube.RecordOrigins;
 import skycube.site.CommittedRecords.Interest;
+import skycube.site.log.sorted.IndexedNumbers;
 import skycube.site.log.sorted.LogOrderRestorer;
 import skycube.site.log.sorted.NumberCodec;
 import skycube.site.log.sorted.RecordSorter;
@@ -107,14 +112,38 @@ record SortedBatchGroup(SegmentFile file, long bodyStart, long plainStart, Sorte
     private Stream<PositionedBatch> inSortedOrder(SegmentScanRequest scan, Interest interest) throws IOException {
         List<SortedRecordBlock> blocks =
                 readBlocks(block -> scan.span().contains(block.slice()) && block.mayPass(interest.filter()));
-        long[] allTimes = interest.needsTimes() && !blocks.isEmpty() ? readTimes() : new long[0];
-        long position = head.batches().getLast().header().position();
-        return blocks.stream().map(block -> {
-            SortedRecordBlock.Summary summary = block.summary();
-            long[] times =
-                    interest.needsTimes() ? block.timesAmong(allTimes) : repeated(summary.slice(), summary.size());
-            return new PositionedBatch(position, summary.slice(), new Batch(summary.size(), times, block.columns()));
-        });
+        if (blocks.isEmpty()) {
+            return Stream.empty();
+        }
+        long[] allTimes = interest.needsTimes() ? readTimes() : new long[0];
+        byte[] codedTimes = interest.needsOrigins() ? read(head.times()) : new byte[0];
+        var indexedTimes = new AtomicReference<IndexedNumbers>();
+        long[] positions = head.batches().stream()
+                .mapToLong(batch -> batch.header().position())
+                .toArray();
+        int[] ends = RecordOrigins.endsOf(head.batches().stream().mapToInt(BatchEntry::size));
+        int longest =
+                blocks.stream().mapToInt(block -> block.summary().size()).max().orElseThrow();
+        var sliceTimes = new HashMap<Long, long[]>();
+        return blocks.stream()
+                .flatMap(block -> block.columnsIfAnyMayPass(interest.filter()).stream()
+                        .map(columns -> {
+                            long slice = block.summary().slice();
+                            long[] times = interest.needsTimes()
+                                    ? block.timesAmong(allTimes)
+                                    : sliceTimes.computeIfAbsent(slice, _ -> repeated(slice, longest));
+                            Supplier<RecordOrigins> origins = () -> block.originsAmong(
+                                    indexedTimes.updateAndGet(known -> known != null
+                                            ? known
+                                            : new IndexedNumbers(ends[ends.length - 1], new ByteReader(codedTimes))),
+                                    positions,
+                                    ends);
+                            return new PositionedBatch(
+                                    positions[positions.length - 1],
+                                    slice,
+                                    new Batch(block.summary().size(), times, columns),
+                                    interest.needsOrigins() ? origins : null);
+                        }));
     }
 
     private Stream<PositionedBatch> inLogOrder(SegmentScanRequest scan) throws IOException {

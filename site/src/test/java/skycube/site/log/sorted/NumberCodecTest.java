@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -24,6 +25,9 @@ class NumberCodecTest {
             NumberCodec.write(values, values.length, out);
 
             assertThat(NumberCodec.read(values.length, new ByteReader(out.toArray())))
+                    .isEqualTo(values);
+            var indexed = new IndexedNumbers(values.length, new ByteReader(out.toArray()));
+            assertThat(IntStream.range(0, values.length).mapToLong(indexed::get).toArray())
                     .isEqualTo(values);
         }
     }
