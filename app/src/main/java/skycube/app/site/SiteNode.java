@@ -124,6 +124,7 @@ final class SiteNode {
         cube.waitWith(millis -> new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
         cube.evaluateWith(
                 new DuckDbExpressionEvaluator(new DuckDbPool(DuckDbExpressionEvaluator.LIMITS), expressionOwners));
+        cube.scanForQuestionsOn(LowPriorityThreads.newPool("question-"));
         cube.followSchema(schema);
         cube.followFleet(() -> opened.join().catalog().fleet());
         cube.announceLoadsWith(loop::wake);

@@ -91,6 +91,7 @@ class SpilledQuestionTest {
                 new MemoryPaneStore(),
                 Thread::startVirtualThread,
                 settings));
+        cube.scanForQuestionsOn(LowPriorityThreads.newPool("question-"));
         cube.onReset(Integer.MAX_VALUE, SPAN.end());
         Plan plan = Plan.compile(Schema.CDN, sql);
         SpanSnapshotReader look = cube.look(plan.view(), SPAN);

@@ -69,6 +69,7 @@ final class RecordLister {
             scanner.shareWithFollowers(
                     inOrder,
                     ask.snapshot().sealedBefore(),
+                    true,
                     new FollowersSearch(picked, maxBytes),
                     share -> search(picked, scan, share));
         }

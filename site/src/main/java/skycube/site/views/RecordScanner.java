@@ -2,8 +2,11 @@ package skycube.site.views;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -12,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.PositionedBatch;
 import skycube.cube.Span;
@@ -47,6 +51,11 @@ final class RecordScanner {
     /** All scans share these, so that looking back leaves cores to the log and the live totals. */
     private final BoundedTaskExecutor helpers;
 
+    /** The helpers of work that only a question waits for. */
+    private final BoundedTaskExecutor yieldingHelpers;
+
+    private final Executor executor;
+    private volatile @Nullable Executor lowPriority;
     private final long scratchBytes;
     private final long gatheredBytes;
     private final LongAdder scannedMillis = new LongAdder();
@@ -56,6 +65,8 @@ final class RecordScanner {
     RecordScanner(Supplier<CommittedRecords> records, CubeSettings settings, Executor executor) {
         this.threads = settings.threads();
         this.helpers = new BoundedTaskExecutor(executor, threads - 1);
+        this.executor = executor;
+        this.yieldingHelpers = new BoundedTaskExecutor(this::startYielding, threads - 1);
         this.records = records;
         this.scratchBytes = settings.scratchBytes();
         this.gatheredBytes = settings.gatheredBytes();
@@ -64,6 +75,15 @@ final class RecordScanner {
     /** @param present the other nodes that may be asked to scan right now */
     void shareScansWith(Supplier<List<ScanPeer>> present) {
         followers = present;
+    }
+
+    void yieldOn(Executor threads) {
+        lowPriority = threads;
+    }
+
+    /** Starts a task that only a question waits for, at a low priority if there is one. */
+    void startYielding(Runnable task) {
+        Objects.requireNonNullElse(lowPriority, executor).execute(task);
     }
 
     int threads() {
@@ -127,7 +147,13 @@ final class RecordScanner {
                 ScanServer.chunksOf(reply).forEach(reader);
             }
         };
-        shareWithFollowers(stripes, sealedBefore, work, share -> totalStripes(scan, view, share, reader));
+        // A process that works out expressions would inherit a low priority, and keep it for the standing queries.
+        shareWithFollowers(
+                stripes,
+                sealedBefore,
+                view.projection().isEmpty(),
+                work,
+                share -> totalStripes(scan, view, share, reader));
     }
 
     /** Cuts a span into stripes, ascending. They cover all of it, so a stripe whose records have gone fails its scan. */
@@ -143,9 +169,16 @@ final class RecordScanner {
                 .toList();
     }
 
-    /** Has each stripe scanned once, by a thread here or, if it ends by that sealed time, perhaps by a follower. They begin in their order. */
+    /** Has each stripe scanned once, by a thread here or, if it ends by that sealed time, perhaps by a follower. They begin in their order.
+     *
+     * @param yields whether it runs at a low priority. It must then hold no lock that a standing query needs
+     */
     void shareWithFollowers(
-            List<Span> stripes, long sealedBefore, StripeQueue.FollowersWork work, ParallelScan.Worker<Span> here) {
+            List<Span> stripes,
+            long sealedBefore,
+            boolean yields,
+            StripeQueue.FollowersWork work,
+            ParallelScan.Worker<Span> here) {
         List<ScanPeer> present = followers.get();
         long maxReplyBytes =
                 Math.min(MAX_REPLY_BYTES, scratchBytes / Math.max(1, present.size()) / StripeQueue.depthFor(threads));
@@ -158,12 +191,26 @@ final class RecordScanner {
                         .map(view -> ScanServer.request(
                                 view, stripe, records.get().sealPosition(stripe.end()), maxReplyBytes)),
                 work);
-        ParallelScan.run(queue, helpers, Math.min(threads, stripes.size()), here);
+        int width = Math.min(threads, stripes.size());
+        if (yields) {
+            runYielding(() -> ParallelScan.run(queue, yieldingHelpers, width, here));
+        } else {
+            ParallelScan.run(queue, helpers, width, here);
+        }
     }
 
     /** Does other work of a question on the threads that scan. */
     <T> void inParallel(List<T> pieces, Consumer<T> work) {
-        ParallelScan.run(pieces, helpers, threads, share -> share.scan(work));
+        runYielding(() -> ParallelScan.run(pieces, yieldingHelpers, threads, share -> share.scan(work)));
+    }
+
+    private void runYielding(Runnable work) {
+        try {
+            CompletableFuture.runAsync(work, Objects.<Executor>requireNonNullElse(lowPriority, Runnable::run))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     private void chunksSideBySide(

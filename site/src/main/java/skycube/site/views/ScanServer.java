@@ -52,7 +52,7 @@ public final class ScanServer implements ScanPeer {
         this.lister = lister;
         // One core is left to the log, which needs a follower for each receipt.
         lane = new BoundedTaskExecutor(
-                parts.executor(), Math.max(1, parts.settings().threads() - 1));
+                scanner::startYielding, Math.max(1, parts.settings().threads() - 1));
     }
 
     static byte[] request(View view, Span stripe, long sealPosition, long maxReplyBytes) {

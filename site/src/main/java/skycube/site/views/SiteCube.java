@@ -307,6 +307,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
         scanner.shareScansWith(followers);
     }
 
+    /** @param threads they have a low priority, and are as the executor of {@link Parts} in all else. Questions scan on them */
+    public void scanForQuestionsOn(Executor threads) {
+        scanner.yieldOn(threads);
+    }
+
     /** Scans for the other nodes. */
     public ScanServer scanServer() {
         return scanServer;

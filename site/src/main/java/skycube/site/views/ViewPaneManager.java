@@ -174,6 +174,7 @@ final class ViewPaneManager {
         scanner.shareWithFollowers(
                 slices.stream().map(PaneLength.SLICE::around).toList(),
                 snapshot.sealedBefore(),
+                false,
                 work,
                 share -> share.scan(
                         slice -> repair(asker, slice.start(), snapshot, () -> readers.apply(slice.start()))));
