@@ -180,10 +180,12 @@ paths:
       description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB, or 40,000 replacements or 16 MiB whose windows are kept.
       parameters:
         - {name: replace, in: query, description: "A definition that differs, or whose lookup has a new version, is replaced from the next window on.", schema: {type: boolean}}
+        - {name: dry_run, in: query, description: It only checks the definition and the room for it., schema: {type: boolean}}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200": {$ref: "#/components/responses/Query"}
         "201": {$ref: "#/components/responses/Query"}
+        "204": {description: A dry run found nothing wrong.}
         default: {$ref: "#/components/responses/Problem"}
     get:
       tags: [hub]
@@ -285,7 +287,6 @@ paths:
       description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question, whose `now()` is `to`.
       parameters:
         - {name: query, in: query, description: It describes the standing query of this name as it was added. The body is ignored., schema: {type: string}}
-        - {name: replaces, in: query, description: It checks the body as a replacement of the query of this name., schema: {type: string}}
         - {$ref: "#/components/parameters/id"}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:

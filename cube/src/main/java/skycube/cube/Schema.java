@@ -2,6 +2,8 @@ package skycube.cube;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +79,10 @@ public record Schema(String table, List<Field> fields, List<Level> levels, Map<S
 
     /** All columns but the times. */
     public List<Column> columns() {
-        return Stream.of(fields, levels, List.of(Column.Location.values()))
-                .<Column>flatMap(List::stream)
-                .toList();
+        var all = new ArrayList<Column>(fields);
+        all.addAll(levels);
+        Collections.addAll(all, Column.Location.values());
+        return Collections.unmodifiableList(all);
     }
 
     /** The times and then the other {@link #columns}. A declared column hides the time that has its name. */

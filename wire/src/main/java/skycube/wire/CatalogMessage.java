@@ -21,6 +21,9 @@ public sealed interface CatalogMessage extends Message {
      */
     record Definitions(List<SignedEntry> entries, boolean isLast) implements CatalogMessage {}
 
+    /** The entries and the flag of a small {@link Definitions}, compressed against the {@link RecentPieces}. It counts as one. */
+    record Differences(byte[] packed) implements CatalogMessage {}
+
     /** From a hub to a site: no hub made the entries with those {@linkplain SignedEntry#digest digests}, so it is to drop them. */
     record Unproved(List<Long> digests) implements CatalogMessage {}
 

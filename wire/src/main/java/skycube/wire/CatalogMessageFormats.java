@@ -13,6 +13,7 @@ import skycube.wire.CatalogMessage.CatalogSummary;
 import skycube.wire.CatalogMessage.ChangesSent;
 import skycube.wire.CatalogMessage.ChangesWanted;
 import skycube.wire.CatalogMessage.Definitions;
+import skycube.wire.CatalogMessage.Differences;
 import skycube.wire.CatalogMessage.Stored;
 import skycube.wire.CatalogMessage.Unproved;
 
@@ -26,6 +27,7 @@ final class CatalogMessageFormats {
                                     .flag(m.isLast()),
                             (in, maxBytes) -> new Definitions(SignedEntry.read(unpack(in, maxBytes)), in.flag()))
                     .fromSiteUpTo(MessageFormat.MAX_PIECE_BYTES),
+            format(45, Differences.class, (m, out) -> out.bytes(m.packed()), in -> new Differences(in.bytes())),
             format(3, Stored.class, (m, out) -> out.varint(m.messages()), in -> new Stored(in.varint())),
             format(
                     40,

@@ -53,6 +53,9 @@ public enum Feature {
     /** A definition may have {@link QueryOptions} or be a {@link Replacement}, and its rule annotations and a tolerance. */
     QUERY_OPTIONS(10),
 
+    /** A small piece of the catalog is sent as {@link CatalogMessage.Differences}. */
+    CATALOG_DIFFERENCES(10),
+
     /** The catalog may hold boards: see {@link LookupPiece#isBoard}. */
     BOARDS(10),
 

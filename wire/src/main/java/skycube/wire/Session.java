@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.wire.CatalogMessage.CatalogListing;
@@ -34,6 +35,8 @@ public final class Session {
     private final CatalogSender sender;
     private final PeerClockTranslator peersTime = new PeerClockTranslator();
 
+    private RecentPieces sentPieces = RecentPieces.NONE;
+    private RecentPieces receivedPieces = RecentPieces.NONE;
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
@@ -188,6 +191,12 @@ public final class Session {
             case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
+            case CatalogMessage.Differences(byte[] packed) -> {
+                byte[] plain = receivedPieces.expand(packed);
+                receivedPieces = receivedPieces.with(plain);
+                var in = new ByteReader(plain);
+                onPiece(new Definitions(SignedEntry.read(in), in.flag()));
+            }
             case Stored(long messages) -> sender.onStored(messages);
             case ChangesWanted wanted -> peersRequest = wanted;
             case ChangesSent(long request) -> answeredRequest = Math.min(request, ownRequest);
@@ -237,10 +246,14 @@ public final class Session {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
         keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
         boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
-        sender.poll(
-                durable,
-                (addsNews || peersRequest != null) && !isArriving,
-                message -> transmit(encoder.encode(message), now));
+        sender.poll(durable, (addsNews || peersRequest != null) && !isArriving, message -> {
+            var encoded = encoder.encode(
+                    message,
+                    sentPieces,
+                    durable.fleet().filter(Feature.CATALOG_DIFFERENCES::isOnIn).isPresent());
+            sentPieces = encoded.after();
+            return transmit(encoded.bytes(), now);
+        });
         if (peersRequest != null && sender.hasSentAll(durable)) {
             send(new ChangesSent(peersRequest.request()), now);
             peersRequest = null;

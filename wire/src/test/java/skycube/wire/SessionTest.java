@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -89,6 +90,38 @@ final class SessionTest {
         assertThat(east.catalog.entries()).isEqualTo(merged.entries());
         assertThat(west.catalog.entries()).isEqualTo(merged.entries());
         assertThat(merged.entries()).allMatch(east.session::peerHasStored).allMatch(west.session::peerHasStored);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 500, 700", "10, 0, 50"})
+    void aQueryLikeOneBeforeItCostsLittleOnceTheFleetHasConfirmedThisRelease(
+            int format, int leastBytes, int mostBytes) {
+        Fleet fleet = Fleet.draft(new ClusterLayout(Schema.CDN, List.of(), List.of()), 1)
+                .withFormat(format);
+        var hub = new End(Catalog.EMPTY.with(SignedEntry.unsigned(List.of(fleet))));
+        var site = new End(hub.catalog);
+        byte[] certificate = new byte[500];
+        random.nextBytes(certificate);
+        for (int id = 0; id < 200; id++) {
+            QueryDefinition query =
+                    definition(id, "SELECT count(*) FROM requests WHERE domain = 'd" + id + ".example'");
+            hub.catalog =
+                    hub.catalog.with(List.of(new SignedEntry(query, new EntryProof(1, certificate, new byte[0]))));
+            run(hub, site, 300);
+        }
+
+        assertThat(site.catalog.signedEntries()).isEqualTo(hub.catalog.signedEntries());
+        assertThat((int) hub.bytesSent / 200).isBetween(leastBytes, mostBytes);
+    }
+
+    @Test
+    void differencesThatAreDamagedOrExpandTooFarAreCorrupt() {
+        byte[] tooLong = RecentPieces.NONE.compress(new byte[RecentPieces.MAX_PIECE_BYTES + 1]);
+
+        for (byte[] packed : List.of(new byte[0], new byte[] {-1, -1, -1}, tooLong)) {
+            assertThatThrownBy(() -> new End(Catalog.EMPTY).session.handle(new CatalogMessage.Differences(packed)))
+                    .isInstanceOf(CorruptException.class);
+        }
     }
 
     @Test

@@ -61,7 +61,10 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         System.setProperty("http.maxConnections", Integer.toString(MOST_AT_ONCE));
         SortedMap<String, File> files = read(folder);
         var listed = new TreeMap<String, JsonNode>();
-        list().forEach(query -> listed.put(query.get("name").asText(), query));
+        // A file counts as unchanged only if a quorum has its query.
+        hubs.get("/v1/queries?confirmed=" + !isDryRun)
+                .get("queries")
+                .forEach(query -> listed.put(query.get("name").asText(), query));
         JsonNode status = hubs.get("/v1/status");
         String me = status.path("you").asText();
         var steps = new TreeMap<String, Step>();
@@ -92,9 +95,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
             boolean canCheck = !isDryRun || wave == waves.getFirst();
             inBulk(
                     "Checked",
-                    wave.stream()
-                            .filter(step -> canCheck && step.outcome != Outcome.UNCHANGED)
-                            .toList(),
+                    wave.stream().filter(step -> canCheck && step.isPut()).toList(),
                     this::check,
                     _ -> {});
             inBulk("Applied", wave, this::carryOut, this::report);
@@ -130,18 +131,6 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
             left = ready.isEmpty() ? List.of() : byWaiting.getOrDefault(true, List.of());
         }
         return waves;
-    }
-
-    /** A file counts as unchanged only if a quorum has its query. Release 0.3 cannot say that. */
-    private JsonNode list() {
-        try {
-            return hubs.get("/v1/queries?confirmed=" + !isDryRun).get("queries");
-        } catch (FailoverClient.Refusal refusal) {
-            if (refusal.status != 400) {
-                throw refusal;
-            }
-            return hubs.get("/v1/queries").get("queries");
-        }
     }
 
     private static String ownerOf(JsonNode query) {
@@ -182,33 +171,27 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
     }
 
     private Step check(Step step) {
-        String path = "/v1/explain"
-                + (step.outcome == Outcome.REPLACED ? "?replaces=" + FailoverClient.encode(step.name) : "");
-        JsonNode reason;
         try {
-            reason = SqlErrorFormatter.pointingInto(
-                            step.json.get("sql").asText(),
-                            () -> hubs.send("POST", path, step.json).json())
-                    .path("no_room");
+            SqlErrorFormatter.pointingInto(step.json.get("sql").asText(), () -> put(step, true));
+            return step;
         } catch (CommandFailure e) {
-            throw new CommandFailure(e.exitCode(), step.name + SUFFIX + ": " + e.getMessage());
-        }
-        if (step.isPut() && reason.isTextual()) {
             throw new CommandFailure(
-                    CommandFailure.REFUSED,
-                    "%s was not %s, since the catalog has no room for it: %s. Delete queries first"
-                            .formatted(step.name, textOf(step), reason.asText()));
+                    e.exitCode(),
+                    "%s%s: %s was not %s: %s".formatted(step.name, SUFFIX, step.name, textOf(step), e.getMessage()));
         }
-        return step;
+    }
+
+    /** A connection is used again only once its reply has been read. */
+    private JsonNode put(Step step, boolean onlyChecks) {
+        String parameters = "?replace=" + (step.outcome == Outcome.REPLACED) + "&dry_run=" + onlyChecks;
+        return hubs.send("PUT", FailoverClient.queryPath(step.name) + parameters, step.json)
+                .json();
     }
 
     private Step carryOut(Step step) {
         try {
             if (!isDryRun && step.isPut()) {
-                String path =
-                        FailoverClient.queryPath(step.name) + (step.outcome == Outcome.REPLACED ? "?replace=true" : "");
-                var _ = hubs.send("PUT", path, step.json)
-                        .json(); // A connection is used again only once its reply has been read.
+                var _ = put(step, false);
             } else if (!isDryRun && step.outcome == Outcome.REMOVED) {
                 hubs.deleteQuery(step.json);
             }

@@ -1,6 +1,5 @@
 package skycube.app.hub;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -39,12 +38,8 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
         ConfigValueReader body =
                 call.json(Stream.concat(Stream.of(QuerySettings.KEYS), Stream.of("once", "from", "to", "timeout"))
                         .toArray(String[]::new));
-        QueryRequest written = Problem.ifInvalid(() ->
-                QuerySettings.read(body).asRequest(requireNonNullElse(call.parameter("replaces"), ""), call.bearer()));
+        QueryRequest written = Problem.ifInvalid(() -> QuerySettings.read(body).asRequest("", call.bearer()));
         ReaderScope scope = call.scope();
-        if (!written.name().isEmpty()) {
-            QueryHandlers.definition(hubCaller.hub(), scope, written.name(), OptionalLong.empty());
-        }
         boolean hasSpan = body.get("from").isPresent() || body.get("to").isPresent();
         OptionalLong to = Problem.ifInvalid(() -> SqlRequestParser.boundary(body.get("to")));
         var question = new OneTimeQuestion(written.sql(), OptionalLong.empty(), to, 0);
@@ -56,7 +51,7 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
             reply = json(
                     scope,
                     prepared.cut(),
-                    hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored()))));
+                    hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored()), _ -> false)));
         }
         call.reply(200, with(sql.oneTime(scope).conditionsOf(question), reply));
     }

@@ -63,7 +63,7 @@ final class HubRoutes {
         var queries = new QueryHandlers(hubCaller, statusCache, sql.standing(), sql.quotas());
         var lookups = new LookupHandlers(hubCaller, sql.lookups(), LatestLookupRenewer.start(hubCaller, queries));
         routes.add("GET", "/v1/queries", SCOPED, queries::list, "confirmed")
-                .add("PUT", "/v1/queries/{name}", SCOPED, queries::put, "replace")
+                .add("PUT", "/v1/queries/{name}", SCOPED, queries::put, "replace", "dry_run")
                 .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
                 .add(
@@ -72,8 +72,7 @@ final class HubRoutes {
                         SCOPED_QUESTION,
                         new ExplainHandler(hubCaller, sql, queries)::explain,
                         "query",
-                        "id",
-                        "replaces")
+                        "id")
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)
                 .add("PUT", "/v1/lookups/{name}", OPERATOR, lookups::put)
                 .add("GET", "/v1/lookups/{name}", OPERATOR, lookups::get)

@@ -59,6 +59,14 @@ record QueryHandlers(
         TokenGrant grant = call.grant();
         Predicate<QueryDefinition> mayReplace = holder -> replaces && mayReplace(grant, holder);
         QueryRequest request = written.withCut(prepare(written, scope, replaces).stored());
+        if (isTrue(call, "dry_run")) {
+            Optional<String> refusal = hubCaller.ask((hub, _) -> hub.lackOfRoom(request, mayReplace));
+            refusal.ifPresent(detail -> {
+                throw catalogFull(detail);
+            });
+            call.replyNoContent();
+            return;
+        }
         switch (register(request, scope, mayReplace)) {
             case RegistrationResult.Registered(StandingQuery query, var _)
             when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
@@ -75,8 +83,7 @@ record QueryHandlers(
             case RegistrationResult.NameTaken(StandingQuery holder) ->
                 throw new Problem(409, replaces ? QuerySettings.NO_EARLIER_WINDOWS : DIFFERS)
                         .with("existing", json(holder));
-            case RegistrationResult.CatalogFull(String detail) ->
-                throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
+            case RegistrationResult.CatalogFull(String detail) -> throw catalogFull(detail);
             case RegistrationResult.UpgradeUnconfirmed() ->
                 throw upgradeUnconfirmed("replacements, on_demand, keep, lookups, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
@@ -204,6 +211,10 @@ record QueryHandlers(
     /** For the hub's thread. */
     static QueryHistory history(Hub hub, ReaderScope scope, String name, OptionalLong id) {
         return hub.historyOf(definition(hub, scope, name, id));
+    }
+
+    private static Problem catalogFull(String detail) {
+        return new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
     }
 
     static Problem upgradeUnconfirmed(String what) {

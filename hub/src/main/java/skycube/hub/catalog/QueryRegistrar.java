@@ -48,9 +48,9 @@ public final class QueryRegistrar {
     }
 
     /** Says why the catalog would have no room for the request, as a new query or as a replacement of the one with its name. */
-    public Optional<String> lackOfRoom(QueryRequest request) {
+    public Optional<String> lackOfRoom(QueryRequest request, Predicate<QueryDefinition> mayReplace) {
         return writer.lackOfRoom(
-                catalogStore.byName().get(request.name()) instanceof QueryDefinition holder
+                catalogStore.byName().get(request.name()) instanceof QueryDefinition holder && mayReplace.test(holder)
                         ? draftReplacement(request, catalogStore.histories().of(holder.queryId()))
                         : draft(request));
     }

@@ -154,7 +154,7 @@ final class MessageRouter {
         }
         peer.refresh();
         session.tellElapsedTime(now); // The site's first frames follow the greeting at once.
-        if (message instanceof CatalogMessage.Definitions) {
+        if (message instanceof CatalogMessage.Definitions || message instanceof CatalogMessage.Differences) {
             catalogs.requireRoomForEntries(session.connection().peer());
         }
         return true;
