@@ -169,6 +169,7 @@
 - [The link controller: a measured rate, not a ladder](decisions/link-controller.md)
 - [The relay: each fact crosses a thin link once](decisions/relay.md)
 - [Top-k: ask, or send the view whole](decisions/top-k.md)
+- [What a change of the catalog costs a site's link](decisions/catalog-differences.md)
 - [Where 400 queries' bytes go, and why they miss 400 kB](decisions/operators-bytes.md)
 
 ## runs

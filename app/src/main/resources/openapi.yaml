@@ -680,6 +680,13 @@ components:
         keep: {$ref: "#/components/schemas/Duration"}
         from: {type: integer, description: The start of the first window that is answered.}
         replaced_from: {type: integer, description: "The start of this definition's first window, if it has replaced another."}
+        definitions:
+          description: Only in the GET of one query that has been replaced, the oldest first. Each has the windows that start from `from` and before `until`.
+          type: array
+          items:
+            type: object
+            required: [sql, window, slide, columns, from]
+            properties: {sql: {type: string}, window: {type: string}, slide: {type: string}, columns: {$ref: "#/components/schemas/Names"}, from: {type: integer}, until: {type: integer}}
         lookups: {enum: [latest]}
         has_outdated_lookup: {type: boolean, description: It reads an old version of a lookup.}
         has_undecided_replacement: {type: boolean, description: "A replacement may yet take effect. Until that is decided, its windows get no final."}

@@ -118,9 +118,11 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
                 return true;
             }
             var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
-            Span starts = finals.startsBetween(from, to);
-            for (long next = starts.start(); next < starts.end(); ) {
-                next = finals.export(new Span(next, starts.end()), counted(printer::print)) + finals.slideMillis();
+            for (QueryPeriod period : finals.periodsFrom(from)) {
+                Span starts = FinalsExport.startsBetween(period, from, to);
+                for (long next = starts.start(); next < starts.end(); ) {
+                    next = finals.export(new Span(next, starts.end()), counted(printer::print)) + period.slideMillis();
+                }
             }
             return finals.finish();
         } finally {
@@ -138,11 +140,13 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         }
         var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
         try (var files = new ParquetFolder(folder, finals.nameAndId())) {
-            files.fill(
-                    finals.startsBetween(from, to),
-                    WINDOWS_PER_FILE * finals.slideMillis(),
-                    finals.slideMillis(),
-                    (span, sink) -> finals.export(span, counted(sink)));
+            for (QueryPeriod period : finals.periodsFrom(from)) {
+                files.fill(
+                        FinalsExport.startsBetween(period, from, to),
+                        WINDOWS_PER_FILE * period.slideMillis(),
+                        period.slideMillis(),
+                        (span, sink) -> finals.export(span, counted(sink)));
+            }
         }
         return finals.finish();
     }

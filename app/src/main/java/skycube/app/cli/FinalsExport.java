@@ -3,12 +3,14 @@ package skycube.app.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import skycube.app.CommandFailure;
 import skycube.app.http.Json;
-import skycube.app.topology.Times;
 import skycube.cube.Span;
 
 /** Fetches the rows of one query's final windows, and keeps account of the windows that it has to leave out. */
@@ -18,6 +20,7 @@ final class FinalsExport {
     private final FailoverClient hubs;
     private final Terminal terminal;
     private final JsonNode query;
+    private final Set<String> allColumns = new LinkedHashSet<>();
     private final LongSummaryStatistics gone = new LongSummaryStatistics();
     private boolean areAllFinal = true;
 
@@ -25,6 +28,7 @@ final class FinalsExport {
         this.hubs = hubs;
         this.terminal = terminal;
         query = hubs.get(FailoverClient.queryPath(name));
+        query.path("definitions").forEach(one -> one.get("columns").forEach(column -> allColumns.add(column.asText())));
     }
 
     /** It tells this query from an earlier one of the same name. */
@@ -32,24 +36,26 @@ final class FinalsExport {
         return query.get("name").asText() + "." + query.get("id").asText();
     }
 
-    long slideMillis() {
-        return Times.duration(query.get("slide").asText());
+    /** Those of the query's definitions, for an export from that time on. */
+    List<QueryPeriod> periodsFrom(long from) {
+        List<QueryPeriod> all = QueryPeriod.allOf(query);
+        if (from <= query.get("from").asLong() - all.getFirst().slideMillis()) {
+            terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
+        }
+        return all;
     }
 
-    /** The span in which those windows start that lie wholly between the two times. */
-    Span startsBetween(long from, long to) {
-        long first = Math.ceilDiv(from, slideMillis()) * slideMillis();
-        if (first < query.get("from").asLong()) {
-            terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
-            first = query.get("from").asLong();
-        }
-        long last = Math.floorDiv(to - Times.duration(query.get("window").asText()), slideMillis()) * slideMillis();
-        return new Span(first, Math.max(first, last + slideMillis()));
+    /** The span in which those of the period's windows start that lie wholly between the two times. */
+    static Span startsBetween(QueryPeriod period, long from, long to) {
+        long slide = period.slideMillis();
+        long first = Math.max(period.from(), Math.ceilDiv(from, slide) * slide);
+        long last = Math.floorDiv(to - period.windowMillis(), slide) * slide;
+        return new Span(first, Math.max(first, Math.min(period.until(), last + slide)));
     }
 
     /** Hands over the windows that start in the span, and returns the start of the first that it leaves out, or the span's end. */
     long export(Span starts, Consumer<JsonNode> sink) {
-        for (long start = starts.start(); start < starts.end(); start += slideMillis()) {
+        for (long start = starts.start(); start < starts.end(); start = QueryPeriod.startAfter(query, start)) {
             String path = FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
             Optional<FailoverClient.Reply> reply = firstPage(path);
             if (reply.isEmpty()) {
@@ -102,7 +108,7 @@ final class FinalsExport {
                 .put("window_start", page.at("/window/start").asLong())
                 .put("window_end", page.at("/window/end").asLong());
         while (true) {
-            page.get("rows").forEach(row -> sink.accept(joined(window, row)));
+            page.get("rows").forEach(row -> sink.accept(joined(window, withAllColumns(row))));
             if (!page.hasNonNull("cursor")) {
                 return true;
             }
@@ -110,6 +116,13 @@ final class FinalsExport {
                     .get(path + "&cursor="
                             + FailoverClient.encode(page.get("cursor").asText()));
         }
+    }
+
+    /** The rows of a query that has been replaced all get the columns of all its definitions, since a table has one heading. */
+    private JsonNode withAllColumns(JsonNode row) {
+        ObjectNode whole = Json.object();
+        allColumns.forEach(whole::putNull);
+        return allColumns.isEmpty() ? row : whole.setAll((ObjectNode) row);
     }
 
     private static ObjectNode joined(ObjectNode window, JsonNode row) {

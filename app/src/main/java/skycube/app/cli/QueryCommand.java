@@ -16,7 +16,6 @@ import picocli.CommandLine.Parameters;
 import skycube.app.CommandFailure;
 import skycube.app.Subcommand;
 import skycube.app.http.Json;
-import skycube.app.topology.Times;
 
 @Command(
         name = "query",
@@ -144,7 +143,7 @@ public final class QueryCommand implements Subcommand {
         if (at == null) {
             terminal.print(query, QueryCommand::describe);
         } else {
-            long start = at - at % Times.duration(query.get("slide").asText());
+            long start = at - at % QueryPeriod.at(query, at).slideMillis();
             terminal.printAnswer(hubs.get(
                     FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + limit + rows.parameters()));
         }

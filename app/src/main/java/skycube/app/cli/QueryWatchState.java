@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.app.CommandFailure;
-import skycube.app.topology.Times;
 
 /** What a {@link QueryWatch} has shown of one query, so that it can go on at another hub without regress or a gap. */
 final class QueryWatchState {
@@ -66,10 +65,9 @@ final class QueryWatchState {
 
     /** The first window from that one on whose final has not been shown. */
     long skipShown(long start) {
-        long slide = Times.duration(definition().get("slide").asText());
         long first = finals.size() < FINALS_REMEMBERED ? start : Math.max(start, finals.first());
         while (finals.contains(first)) {
-            first += slide;
+            first = QueryPeriod.startAfter(definition(), first);
         }
         return first;
     }

@@ -24,6 +24,7 @@ import skycube.app.security.TokenGrant;
 import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Times;
 import skycube.hub.Hub;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryHistory;
 import skycube.hub.model.QueryRequest;
@@ -107,7 +108,11 @@ record QueryHandlers(
     /** Repeating a request adds nothing, so no quota refuses that. */
     private RegistrationResult register(
             QueryRequest request, ReaderScope scope, Predicate<QueryDefinition> mayReplace) {
-        if (hubCaller.hub().definition(request.name()).isEmpty()) {
+        if (hubCaller
+                .hub()
+                .definition(request.name())
+                .filter(holder -> holder.sql().equals(request.sql()) || !mayReplace.test(holder))
+                .isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
         return hubCaller.await((hub, now) -> hub.register(
@@ -124,7 +129,24 @@ record QueryHandlers(
                 .ask((hub, _) -> hub.query(name))
                 .filter(found -> scope.includes(found.definition()))
                 .orElseThrow(() -> unknown(name));
-        call.reply(200, json(query));
+        ObjectNode reply = json(query);
+        List<DefinitionPeriod> periods =
+                hubCaller.hub().historyOf(query.definition()).periods();
+        periods.stream()
+                .filter(period -> periods.size() > 1 && period.from() < period.until())
+                .forEach(period -> reply.withArray("definitions").add(json(period)));
+        call.reply(200, reply);
+    }
+
+    private ObjectNode json(DefinitionPeriod period) {
+        QueryDefinition definition = period.definition();
+        ObjectNode json = Json.object()
+                .put("sql", definition.sql())
+                .put("window", Times.durationText(definition.windows().length()))
+                .put("slide", Times.durationText(definition.windows().slide()))
+                .putPOJO("columns", standing.cutOf(definition).names())
+                .put("from", period.from());
+        return period.isReplaced() ? json.put("until", period.until()) : json;
     }
 
     void list(HttpCall call) throws IOException {

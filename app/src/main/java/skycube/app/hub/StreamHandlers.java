@@ -3,6 +3,7 @@ package skycube.app.hub;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -80,10 +81,16 @@ final class StreamHandlers {
                 .toList());
         var wanted = new ArrayList<Wanted>();
         for (QueryDefinition query : queries) {
-            long length = query.windows().length();
-            var source = EventStream.Source.amongOthers(names.get(wanted.size()).name, mailboxFor(call), length);
-            wanted.add(
-                    new Wanted(query, firstEnd.stream().map(end -> end - length).findFirst(), source));
+            // A replacement can change the length of the windows between two connections, and must not make one skip
+            // any.
+            LongSummaryStatistics lengths = Stream.concat(
+                            Stream.of(query), hubCaller.hub().historyOf(query).entries().stream())
+                    .mapToLong(definition -> definition.windows().length())
+                    .summaryStatistics();
+            var source =
+                    EventStream.Source.amongOthers(names.get(wanted.size()).name, mailboxFor(call), lengths.getMin());
+            wanted.add(new Wanted(
+                    query, firstEnd.stream().map(end -> end - lengths.getMax()).findFirst(), source));
         }
         serve(call, request, wanted);
     }

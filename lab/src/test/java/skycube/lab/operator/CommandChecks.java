@@ -354,6 +354,30 @@ abstract class CommandChecks {
         east.send(east.request("/v1/lookups/editions").DELETE());
     }
 
+    @Test
+    void anExportHasTheWindowsAndColumnsOfAllDefinitions(@TempDir Path folder) throws Exception {
+        NodeHttpClient east = stage.hub("east");
+        run("query", "add", "edited", COUNT, "--window=5s", "--since=" + stage.settled);
+        Files.writeString(
+                folder.resolve("edited.yaml"),
+                "sql: SELECT min(status) AS least, count(*) AS n FROM requests\nwindow: 10s");
+        run("query", "apply", folder.toString(), "--replace");
+        long replacedFrom = east.read("/v1/queries/edited").get("replaced_from").asLong();
+        String[] export = {
+            "export",
+            "--query=edited",
+            "--format=csv",
+            "--from=" + (replacedFrom - 10_000),
+            "--to=" + (replacedFrom + 10_000)
+        };
+        Wait.until("the finals", Stage.PATIENCE, () -> run(export).exitCode() == 0);
+
+        assertThat(run(export).out())
+                .matches("window_start,window_end,n,least\n%d,%d,\\d+,\n%2$d,%d,\\d+,\n%3$d,%d,\\d+,\\d+\n"
+                        .formatted(replacedFrom - 10_000, replacedFrom - 5_000, replacedFrom, replacedFrom + 10_000));
+        run("query", "rm", "edited");
+    }
+
     private static void putEditions(NodeHttpClient hub, String csv) throws Exception {
         assertThat(hub.send(hub.request("/v1/lookups/editions").PUT(BodyPublishers.ofString(csv)))
                         .isOk())

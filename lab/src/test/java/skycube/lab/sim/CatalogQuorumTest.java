@@ -98,7 +98,7 @@ class CatalogQuorumTest {
         var hubs = new TwoHubs(losses, 1);
         hubs.cut(EAST, "s0");
         hubs.run(30);
-        losses.lose((from, message) -> from.equals("west") && message instanceof CatalogMessage.Definitions);
+        losses.lose((from, message) -> from.equals("west") && hasEntries(message));
 
         assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(Unconfirmed.class);
     }
@@ -155,7 +155,7 @@ class CatalogQuorumTest {
         assertThat(hubs.put(EAST, "q", COUNT)).isInstanceOf(Registered.class);
         hubs.run(20);
         hubs.stopSite(1);
-        losses.lose((from, message) -> !from.startsWith("s") && message instanceof CatalogMessage.Definitions);
+        losses.lose((from, message) -> !from.startsWith("s") && hasEntries(message));
         hubs.join("s0", "east", "west");
         hubs.run(20);
 
@@ -361,5 +361,9 @@ class CatalogQuorumTest {
                                     ? null
                                     : deliver.get());
         }
+    }
+
+    private static boolean hasEntries(Message message) {
+        return message instanceof CatalogMessage.Definitions || message instanceof CatalogMessage.Differences;
     }
 }
