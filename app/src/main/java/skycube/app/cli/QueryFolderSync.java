@@ -71,13 +71,14 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         files.forEach((name, file) -> {
             Outcome outcome =
                     listed.get(name) instanceof JsonNode query ? compare(file.settings, query, replace) : Outcome.ADDED;
+            String owner = listed.get(name) instanceof JsonNode query ? ownerOf(query) : me;
             if (outcome == Outcome.REPLACED
-                    && !status.path("role").asText().equals("admin")
-                    && !ownerOf(listed.get(name)).equals(me)) {
+                    && !owner.equals(me)
+                    && !status.path("role").asText().equals("admin")) {
                 throw new CommandFailure(
                         CommandFailure.REFUSED,
                         "%s was not replaced, since it belongs to %s; only that token or operator.token may change it"
-                                .formatted(name, ownerOf(listed.get(name))));
+                                .formatted(name, owner));
             }
             steps.put(name, new Step(name, outcome, file.json));
         });
