@@ -15,6 +15,8 @@ import java.util.OptionalLong;
  * @param owner of the token that asked, if the view lists records
  * @param pace how often its open windows are to be reported
  * @param unwatchedPace the same, should nobody watch the query
+ * @param roughFrom the fraction of its lowest percentile, if rough histograms of the large groups will do where there are many groups. A rank
+ *     search then finds the percentiles. Otherwise it is {@link #NOT_ROUGH}
  */
 public record ViewDemand(
         long id,
@@ -30,7 +32,10 @@ public record ViewDemand(
         String owner,
         ReportPace pace,
         ReportPace unwatchedPace,
-        boolean isOneTime) {
+        boolean isOneTime,
+        double roughFrom) {
+    public static final double NOT_ROUGH = -1;
+
     /** A window that ended less than this ago may have batches that no hub has heard of. */
     private static final long JUST_ENDED_MILLIS = 45_000;
 
@@ -62,7 +67,8 @@ public record ViewDemand(
                 "",
                 ReportPace.AT_REFRESH,
                 ReportPace.AT_REFRESH,
-                false);
+                false,
+                NOT_ROUGH);
     }
 
     /** The same for those panes of its windows. */
@@ -81,7 +87,8 @@ public record ViewDemand(
                 owner,
                 pace,
                 unwatchedPace,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     /** The same for some of its windows, under another view, such as a bundle's. */
@@ -100,7 +107,8 @@ public record ViewDemand(
                 owner,
                 pace,
                 unwatchedPace,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     /** Without the windows that start at that time or later. */
@@ -123,7 +131,8 @@ public record ViewDemand(
                 owner,
                 pace,
                 unwatchedPace,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     public ViewDemand askedBy(String asker) {
@@ -141,7 +150,8 @@ public record ViewDemand(
                 asker,
                 pace,
                 unwatchedPace,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     public ViewDemand asOneTime() {
@@ -159,7 +169,27 @@ public record ViewDemand(
                 owner,
                 pace,
                 unwatchedPace,
-                true);
+                true,
+                roughFrom);
+    }
+
+    public ViewDemand withRoughHistograms(double lowestFraction) {
+        return new ViewDemand(
+                id,
+                view,
+                windows,
+                until,
+                refreshMillis,
+                whole,
+                depth,
+                listsAll,
+                reachMillis,
+                partOf,
+                owner,
+                pace,
+                unwatchedPace,
+                isOneTime,
+                lowestFraction);
     }
 
     public ViewDemand withUnwatchedPace(ReportPace slower) {
@@ -177,7 +207,8 @@ public record ViewDemand(
                 owner,
                 pace,
                 slower,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     /** What is left of it while nobody watches the query. If it is reported less often, small groups wait for the window's end too. */
@@ -198,7 +229,8 @@ public record ViewDemand(
                 owner,
                 unwatchedPace,
                 unwatchedPace,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     /** What is left of it once all its windows have been final. It asks for nothing that another demand of its view would not. */

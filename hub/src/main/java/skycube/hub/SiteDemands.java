@@ -21,6 +21,7 @@ import skycube.hub.model.SlidingPanePolicy;
 import skycube.sql.BundleMember;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.QueryDefinition;
@@ -90,6 +91,7 @@ public final class SiteDemands {
 
     private void add(DefinitionPeriod period) {
         List<QueryDefinition> parts = period.definition().parts();
+        boolean isRule = period.definition().alert().isPresent();
         for (QueryDefinition part : parts) {
             Plan plan;
             try {
@@ -97,10 +99,12 @@ public final class SiteDemands {
             } catch (RuntimeException | StackOverflowError _) {
                 continue; // The hubs report it.
             }
+            double roughFrom = isRule ? ViewDemand.NOT_ROUGH : roughFromOf(plan);
             List<ViewDemand> own = demandsOf(part, plan).stream()
                     .map(demand ->
                             parts.size() > 1 ? demand.asPartOf(parts.getFirst().id()) : demand)
                     .map(demand -> within(period, demand))
+                    .map(demand -> roughFrom < 0 ? demand : demand.withRoughHistograms(roughFrom))
                     .toList();
             byQuery.put(part.id(), own);
             if (!own.isEmpty() && SlidingPanePolicy.of(part, plan).isEmpty()) {
@@ -119,6 +123,16 @@ public final class SiteDemands {
         long beyond = period.definition().windows().length() - demand.windows().length();
         ViewDemand ended = period.isReplaced() ? demand.endingBy(period.until() + beyond) : demand;
         return period.isSettled() ? ended.onRequest() : ended;
+    }
+
+    /** A ranking or a threshold may turn on any bucket while the window is open, and so may a rule over a listing. */
+    private double roughFromOf(Plan plan) {
+        return plan.percentiles().stream()
+                .filter(_ -> plan.listsAll()
+                        && known.fleet().filter(Feature.RANK_SEARCHES::isOnIn).isPresent())
+                .mapToDouble(Plan.Percentile::fractionFromLeast)
+                .min()
+                .orElse(ViewDemand.NOT_ROUGH);
     }
 
     /** The list is empty if the query does not concern this site. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
@@ -14,6 +15,8 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.cube.aggregate.ExactPercentileView;
+import skycube.cube.aggregate.RangeSplitter;
+import skycube.cube.aggregate.SpanValues;
 import skycube.wire.FlowMessage;
 
 /**
@@ -101,8 +104,17 @@ public interface Cube {
     /** As {@link #load}, but the view's {@link ExactPercentileView}. The span must be sealed by the latest cut. */
     CompletableFuture<PartialTotals> loadValues(View view, Span span);
 
+    /** Has another thread do that work on the view's exact values. The span must be sealed by the latest cut. */
+    <T> CompletableFuture<T> withValues(View view, Span span, Function<SpanValues, T> work);
+
     /** One {@link RangeSplit#of} for each range, in their order. The span must be sealed by the latest cut. */
-    CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges);
+    default CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
+        return withValues(
+                view,
+                span,
+                values -> values.gather(() -> new RangeSplitter(ranges), RangeSplitter::add)
+                        .splits());
+    }
 
     /** Runs slow work on a sealed window where large ones are loaded, so that the caller need not wait. */
     default CompletableFuture<PartialTotals> runAsLoad(Supplier<PartialTotals> work) {

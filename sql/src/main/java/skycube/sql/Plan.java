@@ -50,6 +50,11 @@ public interface Plan {
             return fraction < 0 ? Math.max(1, count - rank + 1) : rank;
         }
 
+        /** About what share of the values lie below it. */
+        public double fractionFromLeast() {
+            return fraction < 0 ? 1 + fraction : Math.abs(fraction);
+        }
+
         /** Where a continuous percentile lies among that many values, from 0. It is rounded as in DuckDB. */
         static double place(double fraction, long count) {
             return Math.min(Math.abs(fraction) * Math.max(0, count - 1), Math.nextDown((double) Long.MAX_VALUE));

@@ -62,6 +62,9 @@ public enum Feature {
     /** A part may total a {@link skycube.cube.Formula}, which the last release cannot compile. */
     FORMULAS(10),
 
+    /** The percentiles of many groups are found by {@link RankOrder}s, and their histograms need not cross. */
+    RANK_SEARCHES(10),
+
     /** A hub may put a {@link Bundle} into the catalog. */
     BUNDLES(10);
 

@@ -14,6 +14,11 @@ import skycube.wire.OrderMessage.Steer;
 
 /** The body of {@link Orders}, before compression. */
 final class OrderFormat {
+    /** The marks of an ask. */
+    private static final int RESTARTS = 1;
+
+    private static final int HAS_RANKS = 2;
+
     private OrderFormat() {}
 
     static void write(Orders orders, ByteWriter out) {
@@ -29,10 +34,15 @@ final class OrderFormat {
         });
         out.list(orders.asks(), ask -> {
             StatelessValueCodec.write(ask.window(), out.fixed(ask.view()));
-            writeThresholds(ask.sieves(), out.flag(ask.restart()));
+            writeThresholds(
+                    ask.sieves(),
+                    out.oneByte((ask.restart() ? RESTARTS : 0) + (ask.ranks().isEmpty() ? 0 : HAS_RANKS)));
             out.list(ask.groups(), name -> out.bytes(name.bytes()))
                     .list(ask.ranges(), range -> StatelessValueCodec.write(range, out))
                     .list(ask.filters(), filter -> filter.write(out));
+            if (!ask.ranks().isEmpty()) {
+                out.list(ask.ranks(), order -> order.write(out));
+            }
         });
         out.list(
                 orders.details(),
@@ -57,15 +67,23 @@ final class OrderFormat {
                         in.list(() -> in.below(Integer.MAX_VALUE)),
                         in.list(() -> in.below(Integer.MAX_VALUE)),
                         in.flag())),
-                in.list(() -> new Ask(
-                        in.fixed(),
-                        StatelessValueCodec.readSpan(in),
-                        in.flag(),
-                        readThresholds(in),
-                        readNames(in),
-                        in.list(() -> StatelessValueCodec.readRange(in)),
-                        in.list(() -> KeyBloomFilter.read(in)))),
+                in.list(() -> readAsk(in)),
                 in.list(() -> new Detail(in.fixed(), in.below(Detail.PLAN_MASK + 1), readBands(in))));
+    }
+
+    private static Ask readAsk(ByteReader in) {
+        long view = in.fixed();
+        Span window = StatelessValueCodec.readSpan(in);
+        int marks = in.below(2 * HAS_RANKS);
+        return new Ask(
+                view,
+                window,
+                (marks & RESTARTS) != 0,
+                readThresholds(in),
+                readNames(in),
+                in.list(() -> StatelessValueCodec.readRange(in)),
+                in.list(() -> KeyBloomFilter.read(in)),
+                (marks & HAS_RANKS) != 0 ? in.list(() -> RankOrder.read(in)) : List.of());
     }
 
     private static SortedMap<GroupKey, PercentileBands> readBands(ByteReader in) {

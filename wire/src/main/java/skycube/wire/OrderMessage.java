@@ -76,6 +76,7 @@ public sealed interface OrderMessage extends Message {
      * @param restart whether the hub lacks this chain's earlier reports of the window
      * @param ranges to split. One that {@linkplain DistributionValueRange#isAll has all values} asks for each of the group's buckets instead.
      * @param filters for a sealed window. An empty one asks for a filter of that size over the withheld keys, and any other for the groups that it passes.
+     * @param ranks the last orders of one rank search, or all of them. Only the last is to be answered.
      */
     record Ask(
             long view,
@@ -84,7 +85,19 @@ public sealed interface OrderMessage extends Message {
             List<SendThreshold> sieves,
             List<GroupKey> groups,
             List<DistributionValueRange> ranges,
-            List<KeyBloomFilter> filters) {
+            List<KeyBloomFilter> filters,
+            List<RankOrder> ranks) {
+        public Ask(
+                long view,
+                Span window,
+                boolean restart,
+                List<SendThreshold> sieves,
+                List<GroupKey> groups,
+                List<DistributionValueRange> ranges,
+                List<KeyBloomFilter> filters) {
+            this(view, window, restart, sieves, groups, ranges, filters, List.of());
+        }
+
         public Ask(
                 long view,
                 Span window,
@@ -97,11 +110,19 @@ public sealed interface OrderMessage extends Message {
 
         /** Whether it asks for anything but a restart. */
         public boolean hasItems() {
-            return !sieves.isEmpty() || !groups.isEmpty() || !ranges.isEmpty() || !filters.isEmpty();
+            return !sieves.isEmpty() || !groups.isEmpty() || isForPercentiles() || !filters.isEmpty();
+        }
+
+        public boolean isForPercentiles() {
+            return !ranges.isEmpty() || !ranks.isEmpty();
+        }
+
+        public Ask withRanks(List<RankOrder> others) {
+            return new Ask(view, window, restart, sieves, groups, ranges, filters, others);
         }
 
         public Ask withRestart(boolean restarts) {
-            return new Ask(view, window, restarts, sieves, groups, ranges, filters);
+            return new Ask(view, window, restarts, sieves, groups, ranges, filters, ranks);
         }
 
         public long nameBytes() {

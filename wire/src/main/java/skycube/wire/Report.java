@@ -74,7 +74,8 @@ public record Report(
             long late,
             int silentProducers,
             @Nullable Withheld withheld,
-            List<RangeSplit> splits) {
+            List<RangeSplit> splits,
+            List<RankReply> ranks) {
         public static final long OPEN = -1;
 
         public static final int MAX_SILENT_PRODUCERS = 1 << 20;
@@ -92,11 +93,30 @@ public record Report(
             this(window, fresh, sealedAt, late, 0, withheld, splits);
         }
 
-        /** About what its splits, coarse groups and filter take. */
+        public Status(
+                Span window,
+                boolean fresh,
+                long sealedAt,
+                long late,
+                int silentProducers,
+                @Nullable Withheld withheld,
+                List<RangeSplit> splits) {
+            this(window, fresh, sealedAt, late, silentProducers, withheld, splits, List.of());
+        }
+
+        /** Whether it has anything of percentiles. */
+        public boolean hasReplies() {
+            return !splits.isEmpty() || !ranks.isEmpty();
+        }
+
+        /** About what its replies, coarse groups and filter take. */
         public long detailBytes() {
             return (splits.isEmpty()
                             ? 0
                             : splits.stream().mapToLong(RangeSplit::bytes).sum())
+                    + (ranks.isEmpty()
+                            ? 0
+                            : ranks.stream().mapToLong(RankReply::heapBytes).sum())
                     + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes())
                     + (withheld == null || withheld.keys == null ? 0 : withheld.keys.memoryBytes());
         }

@@ -28,6 +28,9 @@ import skycube.wire.Report.Withheld;
 public final class StatelessValueCodec {
     static final int MAX_PLAIN_BYTES = 1 << 28;
 
+    /** Among a status's marks, it lies above any number of silent producers. */
+    private static final int HAS_RANKS = 4 * Status.MAX_SILENT_PRODUCERS;
+
     private StatelessValueCodec() {}
 
     public static void write(Report report, ByteWriter out) {
@@ -60,7 +63,9 @@ public final class StatelessValueCodec {
         write(status.window(), out);
         Withheld withheld = status.withheld();
         out.flag(status.fresh()).signed(status.sealedAt()).varint(status.late());
-        out.varint(2L * status.silentProducers() + (withheld != null ? 1 : 0));
+        out.varint((status.ranks().isEmpty() ? 0 : HAS_RANKS)
+                + 2L * status.silentProducers()
+                + (withheld != null ? 1 : 0));
         if (withheld != null) {
             write(withheld.caps(), out);
             write(withheld.totals(), out);
@@ -84,6 +89,9 @@ public final class StatelessValueCodec {
                             .varint(piece.high() - piece.low())
                             .varint(piece.count()));
         });
+        if (!status.ranks().isEmpty()) {
+            out.list(status.ranks(), part -> part.write(out));
+        }
     }
 
     public static Status readStatus(ViewShape shape, ByteReader in) {
@@ -97,9 +105,10 @@ public final class StatelessValueCodec {
                 fresh,
                 sealedAt,
                 late,
-                marks / 2,
+                marks % HAS_RANKS / 2,
                 marks % 2 == 1 ? readWithheld(shape, in) : null,
-                in.list(() -> new RangeSplit(readRange(in), in.list(() -> readPiece(in)))));
+                in.list(() -> new RangeSplit(readRange(in), in.list(() -> readPiece(in)))),
+                marks >= HAS_RANKS ? in.list(() -> RankReply.read(in)) : List.of());
     }
 
     public static void write(PartialTotals partial, ByteWriter out) {

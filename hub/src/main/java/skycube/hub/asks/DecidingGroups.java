@@ -87,7 +87,9 @@ public record DecidingGroups(
                     withinNameBytes(groups, large),
                     blurred
                             ? Blur.WIDE
-                            : PercentileBandPlanner.missesBands(plan, groups, IntStream.range(0, counts.length))
+                            : !PercentileBandPlanner.mayBeRough(groups.keys())
+                                            && PercentileBandPlanner.missesBands(
+                                                    plan, groups, IntStream.range(0, counts.length))
                                     ? Blur.SLIGHT
                                     : Blur.NONE,
                     Optional.of(WithholdingLimit.plain(0, withheld, withheld, withheld)),

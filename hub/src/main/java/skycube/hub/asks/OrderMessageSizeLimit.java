@@ -44,7 +44,8 @@ final class OrderMessageSizeLimit {
                 ask.sieves(),
                 fitting(ask.groups(), OrderMessageSizeLimit::bytesOf),
                 fitting(ask.ranges(), range -> bytesOf(range.group())),
-                fitting(ask.filters(), KeyBloomFilter::memoryBytes));
+                fitting(ask.filters(), KeyBloomFilter::memoryBytes),
+                fitting(ask.ranks(), order -> order.bytes().length + OVERHEAD_BYTES));
     }
 
     private Steer cut(Steer steer) {

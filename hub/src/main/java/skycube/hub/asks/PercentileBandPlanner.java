@@ -13,6 +13,7 @@ import skycube.cube.Filter;
 import skycube.cube.GroupKey;
 import skycube.cube.HistogramBuckets;
 import skycube.cube.Now;
+import skycube.cube.NumberedKeySet;
 import skycube.cube.Span;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.SiteContribution;
@@ -22,6 +23,7 @@ import skycube.sql.Plan;
 import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.PercentileBands;
+import skycube.wire.RankOrder;
 
 /**
  * Chooses the {@link PercentileBands} around one plan's percentiles, and says when the sites must be told. A percentile that leaves its band has wide bounds for
@@ -70,6 +72,7 @@ public final class PercentileBandPlanner {
             WindowId id, Plan plan, BoundsMerger evidence, long time, long newestChainAt, Now now) {
         Span window = id.window();
         if (!hasBands(plan) || time > window.end() + FreshnessBudget.LIMIT_MILLIS) {
+
             return List.of();
         }
         double reports = Math.max(1, (Math.min(time, window.end()) - window.start()) / (double) Span.SLICE_MILLIS);
@@ -78,8 +81,8 @@ public final class PercentileBandPlanner {
         rowsByPanel(plan, evidence).forEach((location, rows) -> {
             Told told = byPanel.computeIfAbsent(location, _ -> new Told());
             SortedMap<GroupKey, PercentileBands> bands = bandsOf(plan, evidence, rows, reports, told, now);
-            boolean isMissed =
-                    missesBands(plan, evidence.groups(), rows.stream().mapToInt(row -> row));
+            boolean isMissed = !mayBeRough(evidence.windowKeys())
+                    && missesBands(plan, evidence.groups(), rows.stream().mapToInt(row -> row));
             boolean isStale =
                     !bands.isEmpty() && (newestChainAt > told.at || now.since(told.at) > Detail.LIFE_MILLIS / 3);
             told.changedAt = bands.equals(told.bands) ? told.changedAt : now.elapsed();
@@ -91,6 +94,11 @@ public final class PercentileBandPlanner {
             }
         });
         return orders;
+    }
+
+    /** Whether so many groups may cross in rough histograms, which no order makes finer. */
+    static boolean mayBeRough(NumberedKeySet groups) {
+        return groups.size() > RankOrder.FEW_GROUPS;
     }
 
     private static boolean hasBands(Plan plan) {

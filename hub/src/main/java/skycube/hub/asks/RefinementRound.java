@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.DistributionValueRange;
+import skycube.cube.Fold;
 import skycube.cube.GroupKey;
 import skycube.cube.HistogramBuckets;
 import skycube.cube.RangeSplit.Piece;
@@ -28,11 +29,12 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.wire.KeyBloomFilter;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.RankOrder;
 import skycube.wire.SendThreshold;
 
 /**
  * Works out the next round of asks for a sealed window. The rounds first lower the caps until no unnamed group can be
- * in the answer, then fetch the candidates by name, and last split the buckets that hold a percentile. Where no cap
+ * in the answer, then fetch the candidates by name, and last split the buckets that hold a percentile, or go on with the {@link RankSearches}. Where no cap
  * rules anything out (a ranking by a ratio, the smallest groups, a listing), the sites send all. Each round asks for
  * something new, so the rounds end.
  */
@@ -56,7 +58,8 @@ public final class RefinementRound {
             Set<SendThreshold> sieves,
             Set<GroupKey> groups,
             Set<DistributionValueRange> ranges,
-            List<KeyBloomFilter> filters) {}
+            List<KeyBloomFilter> filters,
+            List<RankOrder> ranks) {}
 
     private RefinementRound(Plan plan, BoundsMerger evidence, DecidingGroups focus) {
         this.plan = plan;
@@ -70,7 +73,13 @@ public final class RefinementRound {
      * @param usesFilters whether a site has too many single records to send them, so that no cap may go below one
      */
     public static Map<String, Ask> of(
-            WindowId id, Plan plan, BoundsMerger evidence, Result result, DecidingGroups focus, boolean usesFilters) {
+            WindowId id,
+            Plan plan,
+            BoundsMerger evidence,
+            Result result,
+            DecidingGroups focus,
+            RankSearches ranks,
+            boolean usesFilters) {
         var refinement = new RefinementRound(plan, evidence, focus);
         if (plan.listsAll()) {
             refinement.askOfEach(_ -> SendThreshold.OPEN);
@@ -82,7 +91,12 @@ public final class RefinementRound {
         } else {
             refinement.ruleOutUnnamed(result.count());
         }
-        refinement.split();
+        if (ranks.areInCharge(plan, focus)) {
+            ranks.orders(plan)
+                    .forEach((site, orders) -> refinement.draft(site).ranks.addAll(orders));
+        } else {
+            refinement.split();
+        }
         return refinement.asks(id);
     }
 
@@ -128,7 +142,8 @@ public final class RefinementRound {
                         List.copyOf(draft.sieves),
                         List.copyOf(draft.groups),
                         List.copyOf(draft.ranges),
-                        draft.filters)));
+                        draft.filters,
+                        draft.ranks)));
         return asks;
     }
 
@@ -262,9 +277,8 @@ public final class RefinementRound {
             for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES && hasRoomForNames(); i++) {
                 long low = groups.low()[firstSlot + i][row];
                 long high = groups.high()[firstSlot + i][row];
-                if (low < high
-                        && high <= HistogramBuckets.high(HistogramBuckets.COUNT - 1)
-                        && groups.low()[0][row] == groups.high()[0][row]) {
+                if (low < high && groups.low()[0][row] == groups.high()[0][row]) {
+
                     ranges += split(row, plan.percentiles().get(i).distribution(), low, high);
                 }
             }
@@ -280,9 +294,12 @@ public final class RefinementRound {
             return 0;
         }
         GroupKey name = nameOf(row);
-        int bucket = HistogramBuckets.of(low);
+        // The group's count is exact, so an open end means that a site has sent it without its histogram.
+        boolean lacksValues = high == Fold.UNBOUNDED;
+        int bucket = HistogramBuckets.of(lacksValues ? 0 : low);
         List<SiteContribution> coarse = contributions.stream()
-                .filter(site -> !histogramsOf(site, distribution).resolves(evidence.windowRow(row), bucket))
+                .filter(site ->
+                        lacksValues || !histogramsOf(site, distribution).resolves(evidence.windowRow(row), bucket))
                 .toList();
         if (!coarse.isEmpty()) {
             coarse.forEach(site -> draft(site).ranges.add(DistributionValueRange.all(distribution, name)));
@@ -307,8 +324,17 @@ public final class RefinementRound {
     }
 
     private Draft draft(SiteContribution contribution) {
+        return draft(contribution.site());
+    }
+
+    private Draft draft(String site) {
         return drafts.computeIfAbsent(
-                contribution.site(),
-                _ -> new Draft(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>(), new ArrayList<>()));
+                site,
+                _ -> new Draft(
+                        new LinkedHashSet<>(),
+                        new LinkedHashSet<>(),
+                        new LinkedHashSet<>(),
+                        new ArrayList<>(),
+                        new ArrayList<>()));
     }
 }

@@ -81,7 +81,12 @@ public final class SiteOrderBatcher {
                 ask.ranges().stream().filter(items::add).toList(),
                 ask.filters().stream()
                         .filter(filter -> items.add(filter.hashCode()))
-                        .toList());
+                        .toList(),
+                ask.ranks().isEmpty()
+                                || items.add(
+                                        ask.ranks().getLast().id() + ask.ranks().size())
+                        ? ask.ranks()
+                        : List.of());
         if (restarts || news.hasItems()) {
             asks.add(news);
             askedBytes += news.nameBytes();

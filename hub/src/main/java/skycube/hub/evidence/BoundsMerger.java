@@ -88,6 +88,30 @@ public final class BoundsMerger {
         return plan.evaluate(groups);
     }
 
+    /** Gives one percentile of a group, by its number in the window's keys. It is negative if the group has no values. */
+    public interface Percentiles {
+        long of(int percentile, int group);
+    }
+
+    /** Makes one panel's percentiles exact. Call it before {@link #evaluate}. */
+    public void setPercentiles(int panel, Percentiles exact) {
+        int firstSlot = plan.view().measures().size();
+        for (int row = 0; row < groups.low()[0].length; row++) {
+            for (int i = 0; joined.panel(row) == panel && i < plan.percentiles().size(); i++) {
+                long value = exact.of(i, windowRow(row));
+                if (value >= 0) {
+                    groups.low()[firstSlot + i][row] = value;
+                    groups.high()[firstSlot + i][row] = value;
+                }
+            }
+        }
+    }
+
+    /** The window's groups, whichever sites have sent them. */
+    public NumberedKeySet windowKeys() {
+        return windowKeys;
+    }
+
     public BoundedGroups groups() {
         return groups;
     }

@@ -145,11 +145,13 @@ public record RatioExcessBounds(SiteTotals site, ViewShape shape, Map<MeasureRat
     private Delivered delivered(int measure) {
         SiteTotalsByRow groups = site.groups();
         var delivered = new Delivered(new long[groups.size()], new long[groups.size()]);
-        for (int row = 0; measure < shape.width() && row < groups.size(); row++) {
-            delivered.known[row] = groups.known(row, measure);
-            delivered.own[row] = groups.own(row, measure);
+        // Without histograms, any of a group's records may lie above the bucket.
+        int plain = measure >= shape.width() && site.lacksHistograms() ? 0 : measure;
+        for (int row = 0; plain < shape.width() && row < groups.size(); row++) {
+            delivered.known[row] = groups.known(row, plain);
+            delivered.own[row] = groups.own(row, plain);
         }
-        CountAboveBucket.of(measure, shape).ifPresent(values -> {
+        CountAboveBucket.of(plain, shape).ifPresent(values -> {
             List<SiteTotalsByRow> histogram = List.of(site.histogram(values.distribution()));
             var known = new Histograms(histogram);
             Histograms own =

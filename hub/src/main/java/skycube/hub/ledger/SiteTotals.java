@@ -2,6 +2,7 @@ package skycube.hub.ledger;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import skycube.hub.ledger.RatioExcessBounds.Excesses;
 import skycube.wire.FrameChainId;
 import skycube.wire.KeyBloomFilter;
 import skycube.wire.NumberedCells;
+import skycube.wire.RankReply;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 import skycube.wire.StatelessValueCodec;
@@ -42,8 +44,13 @@ public final class SiteTotals {
     private final SiteUpperBounds bounds;
 
     private Map<DistributionValueRange, RangeSplit> splits = Map.of();
+
+    /** By their keys. The map is replaced, and never changed. */
+    private Map<Long, RankReply> ranks = Map.of();
+
     private final SourceFramesList sources = new SourceFramesList();
     private long splitBytes;
+    private long rankBytes;
     private long[] delivered;
 
     /** See {@link RatioExcessBounds#kept}. */
@@ -158,6 +165,16 @@ public final class SiteTotals {
         return splits.get(range);
     }
 
+    /** By their keys. Any thread may go on reading the map. */
+    public Map<Long, RankReply> rankReplies() {
+        return ranks;
+    }
+
+    /** Whether its histograms may lack values of the groups that have crossed. */
+    boolean lacksHistograms() {
+        return ranks.containsKey(RankReply.WITHOUT_HISTOGRAMS.key());
+    }
+
     public List<SourceFrames> sources() {
         return sources.toList();
     }
@@ -165,6 +182,7 @@ public final class SiteTotals {
     /** How many of the first {@link #sources} add nothing to the last. A hub that missed those can know as much. */
     public int outdoneSources() {
         boolean standsAlone = sources.size() > 1
+                && ranks.isEmpty()
                 && bounds.followFromLastStatus()
                 && (withheld() == null || keptExcesses.isEmpty())
                 && !groups.owesToInheritance()
@@ -196,7 +214,10 @@ public final class SiteTotals {
     }
 
     long memoryBytes() {
-        return groups.memoryBytes() + sumOfHistograms(SiteTotalsByRow::memoryBytes) + 1_000L * (splits.size() + 1);
+        return groups.memoryBytes()
+                + sumOfHistograms(SiteTotalsByRow::memoryBytes)
+                + 1_000L * (splits.size() + 1)
+                + rankBytes;
     }
 
     /** About what it takes of the heap at present. Its larger tables may have spilled. */
@@ -211,6 +232,7 @@ public final class SiteTotals {
     /** About what it has in objects, which unlike its tables cannot spill. */
     long objectBytes() {
         return splitBytes
+                + rankBytes
                 + OBJECT_BYTES * sources.size()
                 + groups.objectBytes()
                 + ratioCeilings().heapBytes()
@@ -247,6 +269,7 @@ public final class SiteTotals {
 
     private void take(Status status) {
         status.splits().forEach(this::addSplit);
+        addRanks(status.ranks());
         sealedAt = status.sealedAt();
         late = status.late();
         silentProducers = status.silentProducers();
@@ -324,6 +347,7 @@ public final class SiteTotals {
             keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
             bounds.narrowCapsTo(other.bounds);
             other.splits.values().forEach(this::addSplit);
+            addRanks(other.ranks.values());
         }
         bounds.setCeilings(ceilings);
         other.sources().forEach(sources::learn);
@@ -348,7 +372,15 @@ public final class SiteTotals {
     }
 
     private Status status() {
-        return new Status(window, false, sealedAt, late, silentProducers, withheld(), List.copyOf(splits.values()));
+        return new Status(
+                window,
+                false,
+                sealedAt,
+                late,
+                silentProducers,
+                withheld(),
+                List.copyOf(splits.values()),
+                List.copyOf(ranks.values()));
     }
 
     void write(ByteWriter out) {
@@ -376,6 +408,14 @@ public final class SiteTotals {
             sum += measure.applyAsLong(histograms.get(distribution));
         }
         return sum;
+    }
+
+    private void addRanks(Collection<RankReply> parts) {
+        if (!parts.isEmpty()) {
+            var all = new LinkedHashMap<>(ranks);
+            parts.forEach(part -> rankBytes += all.putIfAbsent(part.key(), part) == null ? part.heapBytes() : 0);
+            ranks = all;
+        }
     }
 
     private void addSplit(RangeSplit split) {

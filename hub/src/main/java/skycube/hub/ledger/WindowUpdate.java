@@ -29,7 +29,9 @@ record WindowUpdate(
 
     /** About how large it is. */
     long bytes() {
-        long bytes = status == null ? 0 : 1_000L * status.splits().size();
+        long bytes = status == null
+                ? 0
+                : 1_000L * status.splits().size() + (status.ranks().isEmpty() ? 0 : status.detailBytes());
         for (BlockTotals block : blocks) {
             for (NumberedCells table : block.byNumber()) {
                 bytes += table.keyBytes() + (long) Long.BYTES * table.size() * table.width();

@@ -15,20 +15,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import skycube.cube.Batch;
-import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
-import skycube.cube.RangeSplit;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.ExactPercentileView;
-import skycube.cube.aggregate.RangeSplitter;
 import skycube.cube.aggregate.SliceAccumulator;
+import skycube.cube.aggregate.SpanValues;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.lab.audit.PlayedBatch;
 import skycube.lab.load.Receipt;
@@ -188,15 +189,17 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
     }
 
     @Override
-    public CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
+    public <T> CompletableFuture<T> withValues(View view, Span span, Function<SpanValues, T> work) {
         long[] seconds = seconds(span, position).toArray();
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    var splitter = new RangeSplitter(ranges);
-                    readValues(view, seconds, splitter::add);
-                    return splitter.splits();
-                },
-                loader);
+        var values = new SpanValues() {
+            @Override
+            public <R> R gather(Supplier<R> empty, BiConsumer<R, byte[]> add) {
+                R gathered = empty.get();
+                readValues(view, seconds, chunk -> add.accept(gathered, chunk));
+                return gathered;
+            }
+        };
+        return CompletableFuture.supplyAsync(() -> work.apply(values), loader);
     }
 
     @Override

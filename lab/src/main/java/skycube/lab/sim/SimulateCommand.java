@@ -104,6 +104,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "Adds a query that is replaced again and again, also just as faults begin.")
     private boolean edits;
 
+    // Finds bugs in rank searches, which the usual few groups seldom reach. It is off so that recorded seeds keep their
+    // queries. Turn it on after a change to percentiles. See journal/decisions/rank-searches.md.
+    @Option(names = "--ranks", description = "Asks percentiles of hundreds of groups in place of the usual queries.")
+    private boolean ranks;
+
     // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
     // was not measured. See journal/decisions/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
@@ -215,7 +220,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario drawn = sliding ? SlidingQueryScenarios.withManySlides(draw(seed)) : draw(seed);
+        Scenario base = ranks ? RankSearchScenarios.in(draw(seed)) : draw(seed);
+        Scenario drawn = sliding ? SlidingQueryScenarios.withManySlides(base) : base;
         Scenario asked = panes ? SlidingQueryScenarios.in(drawn) : drawn;
         Scenario bundled = bundles ? BundleScenarios.in(asked) : asked;
         Scenario read = visits ? ReaderVisits.in(bundled) : bundled;

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,10 +19,13 @@ import skycube.cube.PartialTotals;
 import skycube.cube.ViewShape;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.PercentileBands;
+import skycube.wire.RankOrder;
 
 /**
  * Turns the histograms that leave one window into runs, as its {@link SendPolicy} says. It keeps their buckets, so that after a change of the
  * bands each new run can be sent with all that the window has had in it. Only a window's first groups are kept, and others cross as they are.
+ *
+ * <p>A window that begins with many groups has no bands. It has {@link RoughHistograms}, if those will do.
  */
 final class BandedHistograms {
     private static final long CELL_BYTES = 24;
@@ -32,8 +34,27 @@ final class BandedHistograms {
     /** Wider bands are mostly empty, and soon narrowed. */
     private static final int MAX_LISTED_BUCKETS = 200;
 
+    /** How a block's histograms cross. Windows can share a block if theirs are equal. */
+    interface Form {
+        PartialTotals applyTo(PartialTotals block, ViewShape shape);
+    }
+
+    private record Unchanged() implements Form {
+        @Override
+        public PartialTotals applyTo(PartialTotals block, ViewShape shape) {
+            return block;
+        }
+    }
+
+    private record Banded(List<Cell> cells) implements Form {
+        @Override
+        public PartialTotals applyTo(PartialTotals block, ViewShape shape) {
+            return blockOf(block.groups(), cells, shape);
+        }
+    }
+
     /** @param group its row in the block's groups */
-    record Cell(int group, int distribution, int run, long count) {}
+    private record Cell(int group, int distribution, int run, long count) {}
 
     private record Histogram(Int2LongMap byBucket, Int2LongMap sentByRun) {}
 
@@ -66,6 +87,11 @@ final class BandedHistograms {
     private boolean keepsMore = true;
 
     private final Set<GroupKey> asked = new HashSet<>();
+    private boolean hasBegun;
+
+    /** It is settled by the first block, since a hub cannot add up runs that overlap. */
+    private @Nullable RoughHistograms rough;
+
     private long memoryBytes;
 
     BandedHistograms(ViewShape shape, SendPolicy policy) {
@@ -87,8 +113,28 @@ final class BandedHistograms {
                 .toList();
     }
 
-    /** Takes note of a block that is about to cross, and returns whether it must then go through {@link #cellsOf}. */
-    boolean admits(PartialTotals block) {
+    /** Whether a window with many groups may leave out buckets. A hub that has asked for some will not search by rank. */
+    boolean needsFewBuckets() {
+        return policy.bands().needsFewBuckets() && asked.isEmpty();
+    }
+
+    boolean isRough() {
+        return rough != null;
+    }
+
+    /** Takes note of a block that is about to cross. */
+    Form formOf(PartialTotals block) {
+        if (!hasBegun && needsFewBuckets() && block.groups().size() > RankOrder.FEW_GROUPS) {
+            rough = policy.bands().roughHistograms();
+        }
+        hasBegun = true;
+        if (rough != null) {
+            return rough;
+        }
+        return admits(block) ? new Banded(cellsOf(block)) : new Unchanged();
+    }
+
+    private boolean admits(PartialTotals block) {
         NumberedKeySet keys = block.groups().keys();
         int most = keepsMore && shape.distributions() > 0 ? policy.mostBandedGroups(shape) : 0;
         keepsMore &= keys.size() <= most && keys.keyBytes() <= (long) Detail.MAX_NAME_BYTES * keys.size();
@@ -104,7 +150,7 @@ final class BandedHistograms {
     }
 
     /** Returns what crosses in place of the block's histograms. */
-    List<Cell> cellsOf(PartialTotals block) {
+    private List<Cell> cellsOf(PartialTotals block) {
         NumberedKeySet keys = block.groups().keys();
         @Nullable Group[] kept = new Group[keys.size()];
         for (int row = 0; row < kept.length; row++) {
@@ -125,11 +171,6 @@ final class BandedHistograms {
         return cells;
     }
 
-    /** Returns the block with those cells, if there are any, in place of its histograms. */
-    static PartialTotals replace(PartialTotals block, Optional<List<Cell>> cells, ViewShape shape) {
-        return cells.map(present -> blockOf(block.groups(), present, shape)).orElse(block);
-    }
-
     private static PartialTotals blockOf(KeyedTotals groups, List<Cell> cells, ViewShape shape) {
         List<KeyedTotals> histograms = PartialTotals.empty(shape).histograms();
         var key = new GroupKeyBuilder();
@@ -142,7 +183,7 @@ final class BandedHistograms {
     }
 
     long memoryBytes() {
-        return memoryBytes;
+        return memoryBytes + (rough == null || rough == RoughHistograms.EVEN ? 0 : rough.memoryBytes());
     }
 
     private Function<GroupKey, PercentileBands> bands() {

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
@@ -20,7 +19,6 @@ import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
-import skycube.site.uplink.BandedHistograms.Cell;
 import skycube.wire.Report.Block;
 
 /**
@@ -208,11 +206,11 @@ final class IncrementRouter {
         if (parts.size() > 1) {
             parts.forEach(sum::addAll);
         }
-        var alike = new LinkedHashMap<Optional<List<Cell>>, List<Span>>();
-        outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.inBands(sum), _ -> new ArrayList<>())
+        var alike = new LinkedHashMap<BandedHistograms.Form, List<Span>>();
+        outboxes.forEach(outbox -> alike.computeIfAbsent(outbox.formOf(sum), _ -> new ArrayList<>())
                 .add(outbox.window()));
         return alike.entrySet().stream()
-                .map(some -> new Block(some.getValue(), BandedHistograms.replace(sum, some.getKey(), shape)))
+                .map(some -> new Block(some.getValue(), some.getKey().applyTo(sum, shape)))
                 .toList();
     }
 }

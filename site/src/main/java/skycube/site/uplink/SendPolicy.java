@@ -61,6 +61,10 @@ final class SendPolicy {
         return bands.areWindowsApart() && !highBuckets(shape).equals(PercentileBands.ALL) ? Steer.MAX_WATCHED : 0;
     }
 
+    WantedPercentileBands bands() {
+        return bands;
+    }
+
     Function<GroupKey, PercentileBands> bandsByGroup(ViewShape shape) {
         if (bands.isEnabled()) {
             return bands::of;

@@ -21,11 +21,25 @@ final class WantedPercentileBands {
 
     private boolean areWindowsApart;
 
+    /** The least of the demands' {@link ViewDemand#roughFrom}. */
+    private double roughFrom = ViewDemand.NOT_ROUGH;
+
     /** A ranking or a threshold may turn on any bucket. */
     void demand(List<ViewDemand> demands) {
         areWindowsApart = demands.stream()
                 .allMatch(demand -> demand.windows().slide() == demand.windows().length());
         isEnabled = areWindowsApart && demands.stream().allMatch(ViewDemand::listsAll);
+        roughFrom = demands.stream().mapToDouble(ViewDemand::roughFrom).min().orElse(ViewDemand.NOT_ROUGH);
+    }
+
+    /** Whether rough histograms of the large groups will do, if there are many groups. */
+    boolean needsFewBuckets() {
+        return roughFrom != ViewDemand.NOT_ROUGH;
+    }
+
+    /** For one window. */
+    RoughHistograms roughHistograms() {
+        return areWindowsApart ? new RoughHistograms(roughFrom) : RoughHistograms.EVEN;
     }
 
     /** Windows that overlap get no bands, since each would have to keep the buckets that they share. */

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import skycube.cube.DistributionValueRange;
 import skycube.cube.Now;
-import skycube.cube.RangeSplit;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
@@ -26,6 +25,7 @@ import skycube.wire.Message;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
+import skycube.wire.RankOrder;
 import skycube.wire.TailMessage.Declined;
 
 /**
@@ -46,8 +46,13 @@ final class WindowAskHandler {
         FOR_NONE
     }
 
-    private record Splitting(
-            WindowOutbox outbox, List<DistributionValueRange> ranges, CompletableFuture<List<RangeSplit>> splits) {}
+    /**
+     * Work on a window's exact values.
+     *
+     * @param items the ranges or the rank order that it answers
+     * @param delivery hands the replies to the outbox
+     */
+    private record Splitting(WindowOutbox outbox, List<?> items, CompletableFuture<Runnable> delivery) {}
 
     private final Cube cube;
     private final View view;
@@ -155,7 +160,7 @@ final class WindowAskHandler {
             outbox = null;
         }
         if (outbox != null) {
-            serve(ask, outbox, now);
+            serve(ask, seen, outbox, now);
         } else if (window.end() <= sealedBefore && !follower.isFollowed(window)) {
             waiting.add(ask, sealedBefore);
         }
@@ -189,7 +194,7 @@ final class WindowAskHandler {
             }
             // A series of panes may have loaded it meanwhile, and a second load would count its records twice.
             WindowOutbox outbox = Objects.requireNonNullElseGet(outboxes.find(window), () -> loadSealed(window, room));
-            asks.forEach(ask -> serve(ask, outbox, now));
+            asks.forEach(ask -> serve(ask, 0, outbox, now));
         }
         return follower.markReady();
     }
@@ -226,9 +231,13 @@ final class WindowAskHandler {
                 .forEach(outboxes::forget);
     }
 
-    /** A summary has no groups to give. But until its seal has been reported, only it keeps the window from passing for empty. */
+    /** A summary has no groups to give, and rough histograms no buckets. But until its seal has been reported, only it keeps the window from passing for empty. */
     private static boolean mustStartOver(WindowOutbox sealed, Ask ask, long seen) {
-        return (ask.restart() && sealed.beganBefore(seen)) || (sealed.isSummarized() && !sealed.isChanged());
+        return (ask.restart() && sealed.beganBefore(seen))
+                || (!sealed.isChanged()
+                        && (sealed.isSummarized()
+                                || (sealed.lacksBuckets()
+                                        && ask.ranges().stream().anyMatch(DistributionValueRange::isAll))));
     }
 
     private boolean mayLoadAnother(Room room) {
@@ -280,7 +289,7 @@ final class WindowAskHandler {
 
     /** Totals that have loaded can never become exact once their values have expired. */
     private boolean finishSplitting(Splitting splitting, Consumer<Span> onGone) {
-        return finish(splitting.splits(), splits -> splitting.outbox().wanted().addSplits(splits), failure -> {
+        return finish(splitting.delivery(), Runnable::run, failure -> {
             if (failure instanceof ExpiredException) {
                 onGone.accept(splitting.outbox().window());
             }
@@ -304,11 +313,12 @@ final class WindowAskHandler {
         return done;
     }
 
-    private void serve(Ask ask, WindowOutbox outbox, Now now) {
+    private void serve(Ask ask, long seen, WindowOutbox outbox, Now now) {
         outbox.onAsk(ask, now);
         if (outbox.isSealed()) {
             unchecked.add(outbox);
             split(ask.ranges(), outbox);
+            searchRanks(ask.ranks(), seen, outbox);
         }
     }
 
@@ -318,10 +328,25 @@ final class WindowAskHandler {
         lacking.removeIf(DistributionValueRange::isAll);
         splittings.stream()
                 .filter(one -> one.outbox() == outbox)
-                .forEach(one -> one.ranges().forEach(lacking::remove));
+                .forEach(one -> one.items().forEach(lacking::remove));
         if (!lacking.isEmpty()) {
             List<DistributionValueRange> ranges = List.copyOf(lacking);
-            splittings.add(new Splitting(outbox, ranges, cube.split(view, outbox.window(), ranges)));
+            splittings.add(new Splitting(
+                    outbox,
+                    ranges,
+                    cube.split(view, outbox.window(), ranges)
+                            .thenApply(splits -> () -> outbox.wanted().addSplits(splits))));
+        }
+    }
+
+    private void searchRanks(List<RankOrder> orders, long seen, WindowOutbox outbox) {
+        if (!orders.isEmpty()
+                && splittings.stream()
+                        .noneMatch(one -> one.outbox() == outbox && one.items().contains(orders.getLast()))) {
+            outbox.ranks()
+                    .onOrders(orders, seen)
+                    .ifPresent(work -> splittings.add(
+                            new Splitting(outbox, orders, cube.withValues(view, outbox.window(), work))));
         }
     }
 }

@@ -16,8 +16,9 @@ import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.aggregate.EncodedTotals;
-import skycube.site.uplink.BandedHistograms.Cell;
 import skycube.wire.OrderMessage.Ask;
+import skycube.wire.RankOrder;
+import skycube.wire.RankReply;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -47,6 +48,8 @@ final class WindowOutbox {
 
     private final WindowThresholds thresholds;
     private WantedGroups wanted;
+    private RankResponder ranks;
+    private boolean hasDroppedHistograms;
 
     private long sealedAt = Status.OPEN;
     private long late;
@@ -70,6 +73,7 @@ final class WindowOutbox {
         this.totals = shape.identities();
         this.thresholds = new WindowThresholds(shape, policy, this::selector);
         this.wanted = new WantedGroups(policy, thresholds, this::selector);
+        this.ranks = new RankResponder(shape);
     }
 
     Span window() {
@@ -149,7 +153,7 @@ final class WindowOutbox {
     }
 
     long memoryBytes() {
-        return withholding.memoryBytes() + histograms.memoryBytes();
+        return withholding.memoryBytes() + histograms.memoryBytes() + ranks.memoryBytes();
     }
 
     boolean isSummarized() {
@@ -186,7 +190,7 @@ final class WindowOutbox {
         if (hasOnlyCaps()) {
             return changed ? 1 : 0;
         }
-        return Math.max(Math.max(wanted.cells(), changed ? 1 : 0), isPressed() ? 0 : openingCells());
+        return Math.max(Math.max(wanted.cells() + ranks.cells(), changed ? 1 : 0), isPressed() ? 0 : openingCells());
     }
 
     /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
@@ -203,7 +207,7 @@ final class WindowOutbox {
         if (hasOnlyCaps()) {
             return backlog();
         }
-        return Math.max(wanted.urgentCells(), changed ? 1 : 0);
+        return Math.max(wanted.urgentCells() + ranks.cells(), changed ? 1 : 0);
     }
 
     FloodDetector flood() {
@@ -332,7 +336,10 @@ final class WindowOutbox {
         thresholds.forgetAsks();
         wanted = new WantedGroups(policy, thresholds, this::selector);
         histograms = new BandedHistograms(shape, policy);
-        return !(isSealed() && withholding.hasSummedCaps()) && withholding.takeBackSent(totals[0]);
+        ranks = new RankResponder(shape);
+        return !hasDroppedHistograms
+                && !(isSealed() && withholding.hasSummedCaps())
+                && withholding.takeBackSent(totals[0]);
     }
 
     /** Notes what the log knows of the window besides its totals. */
@@ -363,7 +370,7 @@ final class WindowOutbox {
         changed |= firstFrame < 0;
         // A send threshold that is no news may still have rows to pass: the last few count as wanted, but wait to be
         // asked for.
-        boolean isForSplits = !ask.ranges().isEmpty() && ask.sieves().isEmpty();
+        boolean isForSplits = ask.isForPercentiles() && ask.sieves().isEmpty();
         wanted.requirePassIf(hasNews || (!isPressed() && !isForSplits));
         usedAt = now.elapsed();
     }
@@ -373,9 +380,18 @@ final class WindowOutbox {
         wanted.addNames(histograms.lackingDetail());
     }
 
-    /** Returns what crosses in place of the histograms of a block that is leaving, unless they cross as they are. */
-    Optional<List<Cell>> inBands(PartialTotals block) {
-        return histograms.admits(block) ? Optional.of(histograms.cellsOf(block)) : Optional.empty();
+    /** Call it once for each block that is leaving. */
+    BandedHistograms.Form formOf(PartialTotals block) {
+        return histograms.formOf(block);
+    }
+
+    /** Whether it has left out buckets that it cannot send later. */
+    boolean lacksBuckets() {
+        return histograms.isRough() || hasDroppedHistograms;
+    }
+
+    RankResponder ranks() {
+        return ranks;
     }
 
     /** The {@link SendPolicy} has changed, and now watches these groups too. */
@@ -407,20 +423,34 @@ final class WindowOutbox {
         }
         if (hasOnlyCaps()) {
             wanted.onCapsReported();
-            return takeStatus(boundsWith(requireNonNullElse(unloaded, List.of())), List.of(), frame, now);
+            return takeStatus(boundsWith(requireNonNullElse(unloaded, List.of())), List.of(), List.of(), frame, now);
         }
         if (flood().isFlooded() && policy.listsAll()) {
             withholding.nameVictims();
         }
+        dropHistogramsIfNeedless();
         WantedGroups.Taken taken = wanted.take(maxCells, changed, hasTime);
         PartialTotals block = taken.totals();
         if (withholding.groups() == 0 && !isSummarized()) {
             histograms.lackingDetail().forEach(name -> block.groups().row(name.bytes(), 0, name.bytes().length));
         }
         if (block.size() > 0) {
-            blocks.add(new Block(List.of(window), BandedHistograms.replace(block, inBands(block), shape)));
+            blocks.add(new Block(List.of(window), formOf(block).applyTo(block, shape)));
         }
-        return takeStatus(taken.withheld(), taken.splits(), frame, now);
+        return takeStatus(taken.withheld(), taken.splits(), ranks.take(maxCells, frame), frame, now);
+    }
+
+    /** Once all groups have crossed, a rank search finds their percentiles. Only those that a hub watches keep their bounds until then. */
+    private void dropHistogramsIfNeedless() {
+        if (isSealed()
+                && !hasDroppedHistograms
+                && histograms.needsFewBuckets()
+                && !thresholds.isLimited()
+                && withholding.groups() > RankOrder.FEW_GROUPS) {
+            hasDroppedHistograms = true;
+            withholding.dropHistogramsExcept(policy.watched());
+            ranks.announceLackOfHistograms();
+        }
     }
 
     private @Nullable Withheld boundsWith(List<EncodedTotals.Bounds> more) {
@@ -432,8 +462,9 @@ final class WindowOutbox {
         return sum.bounds();
     }
 
-    private Status takeStatus(@Nullable Withheld withheld, List<RangeSplit> takenSplits, long frame, Now now) {
-        var status = new Status(window, firstFrame < 0, sealedAt, late, silentProducers, withheld, takenSplits);
+    private Status takeStatus(
+            @Nullable Withheld withheld, List<RangeSplit> splits, List<RankReply> replies, long frame, Now now) {
+        var status = new Status(window, firstFrame < 0, sealedAt, late, silentProducers, withheld, splits, replies);
         firstFrame = firstFrame < 0 ? frame : firstFrame;
         changed = false;
         usedAt = now.elapsed();

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -56,6 +58,9 @@ final class WithheldTotals {
 
     private int groups;
     private boolean namesVictims;
+
+    /** Once present, any other group crosses without its histograms. */
+    private @Nullable Set<GroupKey> withHistograms;
     /** Once present, all that is withheld is only in here, and no group can be taken out. */
     private @Nullable WithheldSummary summary;
 
@@ -105,6 +110,16 @@ final class WithheldTotals {
         namesVictims = true;
     }
 
+    /** From now on only those groups have histograms. */
+    void dropHistogramsExcept(Collection<GroupKey> names) {
+        withHistograms = new HashSet<>(names);
+    }
+
+    private boolean hasHistograms(int row) {
+        return withHistograms == null
+                || withHistograms.contains(new GroupKey(cells().keys().get(row)));
+    }
+
     ColdGroups cold() {
         return cold;
     }
@@ -130,7 +145,10 @@ final class WithheldTotals {
     /** Adds to its bounds a cap for each of those thresholds that is relative. */
     @Nullable
     Withheld withRelativeCaps(@Nullable Withheld bounds, List<SendThreshold> thresholds) {
-        if (bounds == null || hasSummedCaps() || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
+        if (bounds == null
+                || hasSummedCaps()
+                || withHistograms != null
+                || thresholds.stream().noneMatch(SendThreshold::isRelative)) {
             return bounds;
         }
 
@@ -174,7 +192,8 @@ final class WithheldTotals {
 
     /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        return Math.max(1, (double) SizeEstimator.cellsOf(unsent.partial()) / Math.max(1, cells().size()));
+        PartialTotals crossing = withHistograms == null ? unsent.partial() : new PartialTotals(cells(), List.of());
+        return Math.max(1, (double) SizeEstimator.cellsOf(crossing) / Math.max(1, cells().size()));
     }
 
     /** About how many cells that group would bring along. A long name counts only until it has crossed. */
@@ -429,7 +448,9 @@ final class WithheldTotals {
         KeyedTotals added = more.groups();
         groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
         cells().merge(row, added, from);
-        unsent.mergeBuckets(row, more, from);
+        if (hasHistograms(row)) {
+            unsent.mergeBuckets(row, more, from);
+        }
         grown.set(row);
         sizes.forgetOffsets();
         if (withheldBounds != null) {
@@ -471,7 +492,9 @@ final class WithheldTotals {
     /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
     private void move(int row, PartialTotals target) {
         target.groups().add(cells(), row);
-        unsent.moveBuckets(row, target);
+        if (hasHistograms(row)) {
+            unsent.moveBuckets(row, target);
+        }
         sizes.onSending(row);
         if (cells().get(row, 0) > 0) {
             if (withheldBounds != null) {

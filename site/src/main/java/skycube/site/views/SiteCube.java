@@ -11,14 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
 import skycube.cube.PositionedBatch;
-import skycube.cube.RangeSplit;
 import skycube.cube.ReportPace;
 import skycube.cube.RollUpDimensions;
 import skycube.cube.ScalarExpression;
@@ -28,6 +27,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.SpanValues;
 import skycube.site.CommittedRecords;
 import skycube.site.Cube;
 import skycube.site.PaneCopySource;
@@ -420,8 +420,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneCopySource, R
     }
 
     @Override
-    public CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
-        return announced(loads.split(bind(view), span, latestCut, List.copyOf(ranges)));
+    public <T> CompletableFuture<T> withValues(View view, Span span, Function<SpanValues, T> work) {
+        return announced(loads.withValues(bind(view), span, latestCut, work));
     }
 
     @Override

@@ -21,6 +21,7 @@ import skycube.cube.aggregate.ComputedColumnProjection;
 import skycube.cube.aggregate.EncodedTotals;
 import skycube.cube.aggregate.ExactPercentileView;
 import skycube.cube.aggregate.RangeSplitter;
+import skycube.cube.aggregate.SpanValues;
 import skycube.site.CommittedRecords;
 import skycube.site.Cube;
 import skycube.site.LostRecordsException;
@@ -170,6 +171,16 @@ final class ViewReader {
                         () -> new RangeSplitter(ranges),
                         (splitter, chunk) -> splitter.add(chunk.values()))
                 .splits();
+    }
+
+    SpanValues values(Ask ask) {
+        return new SpanValues() {
+            @Override
+            public <T> T gather(Supplier<T> empty, BiConsumer<T, byte[]> add) {
+                return ViewReader.this.gather(
+                        ask, ChunkPartSelector.VALUES, empty, (into, chunk) -> add.accept(into, chunk.values()));
+            }
+        };
     }
 
     private <T> T gather(Ask ask, ChunkPartSelector part, Supplier<T> empty, BiConsumer<T, EncodedTotals> add) {

@@ -10,16 +10,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.DistributionValueRange;
 import skycube.cube.PartialTotals;
-import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ComputedColumnProjection;
+import skycube.cube.aggregate.SpanValues;
 import skycube.site.Cube;
 
 /**
@@ -153,12 +153,15 @@ final class WindowLoadRunner {
         return result;
     }
 
-    CompletableFuture<List<RangeSplit>> split(
-            SiteSpecializedView view, Span span, LiveTotalsSnapshot snapshot, List<DistributionValueRange> ranges) {
-        var result = new CompletableFuture<List<RangeSplit>>();
+    <T> CompletableFuture<T> withValues(
+            SiteSpecializedView view, Span span, LiveTotalsSnapshot snapshot, Function<SpanValues, T> work) {
+        var result = new CompletableFuture<T>();
         var ask = new ViewReader.Ask(view, span, snapshot, result::isDone);
         Lanes lanes = lanesOf(ask, splits);
-        start(ask, result, () -> repairAndRead(ask, lanes, result, () -> result.complete(reader.splits(ask, ranges))));
+        start(
+                ask,
+                result,
+                () -> repairAndRead(ask, lanes, result, () -> result.complete(work.apply(reader.values(ask)))));
         return result;
     }
 

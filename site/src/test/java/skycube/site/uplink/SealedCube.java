@@ -1,14 +1,13 @@
 package skycube.site.uplink;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import skycube.cube.DistributionValueRange;
+import java.util.function.Function;
 import skycube.cube.PartialTotals;
-import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.SpanValues;
 import skycube.site.Cube;
 
 /** Has only past windows. */
@@ -59,7 +58,7 @@ class SealedCube implements Cube {
     }
 
     @Override
-    public CompletableFuture<List<RangeSplit>> split(View view, Span span, List<DistributionValueRange> ranges) {
+    public <T> CompletableFuture<T> withValues(View view, Span span, Function<SpanValues, T> work) {
         throw new AssertionError("the view has no percentile");
     }
 

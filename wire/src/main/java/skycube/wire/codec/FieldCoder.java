@@ -40,7 +40,8 @@ final class FieldCoder {
         TIME_STEPS,
         SILENT_PRODUCERS,
         RELATIVE_CAP,
-        KEY_FILTER
+        KEY_FILTER,
+        RANK_REPLY
     }
 
     private final HashedBitModel odds = new HashedBitModel(2);

@@ -7,6 +7,7 @@ import skycube.cube.DistributionValueRange;
 import skycube.cube.GroupKey;
 import skycube.cube.RangeSplit;
 import skycube.cube.Span;
+import skycube.wire.RankReply;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -16,7 +17,7 @@ import skycube.wire.Report.Withheld;
  * All that a report says apart from its view and its totals. The views of a site report at the same moments, so a frame's thousands of
  * reports have a few outlines between them.
  *
- * @param statuses with {@link #WITHHOLDS} in place of what they withhold, and {@link #HAS_SPLITS} in place of any splits
+ * @param statuses with {@link #WITHHOLDS} in place of what they withhold, and {@link #HAS_SPLITS} in place of any splits and ranks
  */
 record ReportOutline(boolean slowed, List<Part> blocks, List<Status> statuses) {
     static final Withheld WITHHOLDS = new Withheld(new long[0], new long[0], false, null);
@@ -36,13 +37,14 @@ record ReportOutline(boolean slowed, List<Part> blocks, List<Status> statuses) {
             statuses.add(with(
                     status,
                     status.withheld() == null ? null : WITHHOLDS,
-                    status.splits().isEmpty() ? List.of() : HAS_SPLITS));
+                    status.hasReplies() ? HAS_SPLITS : List.of(),
+                    List.of()));
         }
         regimes.onSent(report);
         return new ReportOutline(report.slowed(), blocks, statuses);
     }
 
-    static Status with(Status status, @Nullable Withheld withheld, List<RangeSplit> splits) {
+    static Status with(Status status, @Nullable Withheld withheld, List<RangeSplit> splits, List<RankReply> ranks) {
         return new Status(
                 status.window(),
                 status.fresh(),
@@ -50,7 +52,8 @@ record ReportOutline(boolean slowed, List<Part> blocks, List<Status> statuses) {
                 status.late(),
                 status.silentProducers(),
                 withheld,
-                splits);
+                splits,
+                ranks);
     }
 
     /** A small number that one view's outlines tend to have in common. */

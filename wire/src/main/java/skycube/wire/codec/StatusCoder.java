@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.KeyedTotals;
+import skycube.cube.RangeSplit;
 import skycube.cube.ViewShape;
 import skycube.wire.KeyBloomFilter;
 import skycube.wire.ProportionalLimit;
+import skycube.wire.RankReply;
 import skycube.wire.RelativeCap;
 import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Status;
@@ -49,10 +51,24 @@ final class StatusCoder {
         int cue = HashedBitModel.of(
                 HashedBitModel.of(view.number, outline.window().start()),
                 outline.window().end());
-        return ReportOutline.with(
-                outline,
-                outline.withheld() == null ? null : withheld(view, cue, given == null ? null : given.withheld()),
-                outline.splits().isEmpty() ? List.of() : splits.code(given == null ? List.of() : given.splits()));
+        Withheld withheld =
+                outline.withheld() == null ? null : withheld(view, cue, given == null ? null : given.withheld());
+        if (!outline.hasReplies()) {
+            return ReportOutline.with(outline, withheld, List.of(), List.of());
+        }
+        // Format 9 knows no ranks, and never has an empty list of splits here. So that says that ranks follow, and then
+        // the splits.
+        Status replies = given == null ? outline : given;
+        List<RangeSplit> alone = splits.code(replies.ranks().isEmpty() ? replies.splits() : List.of());
+        if (!alone.isEmpty()) {
+            return ReportOutline.with(outline, withheld, alone, List.of());
+        }
+        List<RankReply> ranks = fields.list(
+                fields.number(Field.SPLITS, 1, replies.ranks().size()),
+                replies.ranks(),
+                RankReply.WITHOUT_HISTOGRAMS,
+                this::rankReply);
+        return ReportOutline.with(outline, withheld, splits.code(replies.splits()), ranks);
     }
 
     private Withheld withheld(ViewCoder.Known view, int cue, @Nullable Withheld given) {
@@ -72,15 +88,26 @@ final class StatusCoder {
         RangeCoder coder = fields.coder();
         byte[] written =
                 given == null ? new byte[0] : given.write(new ByteWriter()).toArray();
-        int length = fields.below(Field.KEY_FILTER, 1, (int) Status.MAX_DETAIL_BYTES, written.length);
+        KeyBloomFilter filter = KeyBloomFilter.read(new ByteReader(verbatim(Field.KEY_FILTER, written)));
+        coder.spend((1 << filter.bits()) / Byte.SIZE);
+        return filter;
+    }
+
+    private RankReply rankReply(RankReply given) {
+        byte[] bytes = verbatim(Field.RANK_REPLY, given.write(new ByteWriter()).toArray());
+        fields.coder().witness(Arrays.hashCode(bytes));
+        return RankReply.read(new ByteReader(bytes));
+    }
+
+    private byte[] verbatim(Field field, byte[] written) {
+        RangeCoder coder = fields.coder();
+        int length = fields.below(field, 1, (int) Status.MAX_DETAIL_BYTES, written.length);
         coder.spend(length);
         byte[] bytes = Arrays.copyOf(written, length);
         for (int at = 0; at < length; at++) {
             bytes[at] = (byte) coder.bits(Byte.SIZE, bytes[at]);
         }
-        KeyBloomFilter filter = KeyBloomFilter.read(new ByteReader(bytes));
-        coder.spend((1 << filter.bits()) / Byte.SIZE);
-        return filter;
+        return bytes;
     }
 
     /** A view's caps seldom change in anything but their offsets. */

@@ -51,7 +51,13 @@ final class Link {
 
     private static List<?> describe(Status status) {
         return List.of(
-                List.of(status.window(), status.fresh(), status.sealedAt(), status.late(), status.splits()),
+                List.of(
+                        status.window(),
+                        status.fresh(),
+                        status.sealedAt(),
+                        status.late(),
+                        status.splits(),
+                        status.ranks()),
                 status.withheld() == null ? "nothing withheld" : describe(status.withheld()));
     }
 

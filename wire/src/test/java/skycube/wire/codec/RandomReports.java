@@ -19,6 +19,7 @@ import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
+import skycube.wire.RankReply;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Coarse;
@@ -78,7 +79,13 @@ final class RandomReports {
                 rarely() ? value() : 0,
                 rarely() ? 3 : 0,
                 random.nextBoolean() ? new Withheld(totals(shape), totals(shape), rarely(), coarse) : null,
-                some(2, () -> split(shape)));
+                some(2, () -> split(shape)),
+                rarely()
+                        ? some(
+                                3,
+                                () -> new RankReply(
+                                        value(), rarely(), key(shape.keys()).toArray()))
+                        : List.of());
     }
 
     private RangeSplit split(ViewShape shape) {

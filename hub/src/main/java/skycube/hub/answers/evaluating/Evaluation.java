@@ -16,6 +16,7 @@ import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.asks.DecidingGroups;
 import skycube.hub.asks.OpenWindowSteering;
 import skycube.hub.asks.PercentileBandPlanner;
+import skycube.hub.asks.RankSearches;
 import skycube.hub.asks.RefinementRound;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.BundleSlice;
@@ -64,6 +65,7 @@ public final class Evaluation {
     private final WindowSites windowSites;
 
     private final BoundsMerger evidence;
+    private final RankSearches ranks;
     private final Optional<BoundedGroups> rollups;
     private final AnswerCoverageList coverage;
 
@@ -95,6 +97,9 @@ public final class Evaluation {
         isBundled = slice.isPresent();
         evidence = slice.map(rows -> new BoundsMerger(plan, rows, windowSites.contributions()))
                 .orElseGet(() -> new BoundsMerger(plan, keys, windowSites.contributions()));
+        ranks = pending.sharedPlan().searchesRanks()
+                ? RankSearches.gather(plan, evidence, pending.takeRankSearches())
+                : RankSearches.NONE;
         // A ranking or a filter does not show the tail, so it has no use for the tail's totals.
         rollups = plan.listsAll() && !isBundled
                 ? CoarseGroupBounds.of(schema, plan, pending.sharedPlan().rolledUp(), keys, windowSites.contributions())
@@ -139,7 +144,7 @@ public final class Evaluation {
 
     /** Whether {@link #conclude} is. That goes through the groups, however many sites have sent each. */
     boolean isCheap() {
-        return groupCells / CELLS_PER_MILLISECOND <= EvaluationQueue.CHEAP_MILLIS;
+        return groupCells / CELLS_PER_MILLISECOND <= EvaluationQueue.CHEAP_MILLIS && !ranks.hasWork();
     }
 
     /** Any one thread at a time may call it. Only the first call does the work. */
@@ -149,6 +154,7 @@ public final class Evaluation {
     }
 
     private Conclusion workOut() {
+        ranks.advance(plan, evidence);
         Result result = evidence.evaluate(isBundled ? null : totals);
         boolean exact = result.exact();
         boolean isLast = holdOnFinal.isEmpty() && exact;
@@ -196,6 +202,15 @@ public final class Evaluation {
         return !plan.percentiles().isEmpty()
                 && (plan.listsAll() || conclusion.deciding.candidates().length > MOST_SPLIT_GROUPS)
                 && windowSites.contributions().stream().anyMatch(SiteContribution::isComplete);
+    }
+
+    RankSearches ranks() {
+        return ranks;
+    }
+
+    /** Whether the final answer was left to a rank search that can never end. */
+    boolean cannotSearchRanks(Conclusion conclusion) {
+        return ranks.isBroken() && ranks.areInCharge(plan, conclusion.deciding);
     }
 
     /** Whether filters of the sites' keys could make it final, should a site decline to send them all. */
@@ -254,6 +269,7 @@ public final class Evaluation {
                     evidence,
                     conclusion.result,
                     conclusion.deciding,
+                    ranks,
                     pending.merge().usesFilters()));
         } else if (conclusion.deciding.blur() != DecidingGroups.Blur.NONE && !plan.listsAll()) {
             asks.putAll(RefinementRound.namesOnly(pending.windowId(), plan, evidence, conclusion.deciding));

@@ -147,6 +147,7 @@ public final class EvaluationBudget {
 
     private static long keptBytesOf(PendingAnswer pending, SyncedWindows ledger) {
         return pending.asks().nameBytes()
+                + pending.rankSearches().memoryBytes()
                 + pending.answer().keptBytes(kept -> kept.memoryBytes() + ownKeyBytes(kept, pending, ledger));
     }
 

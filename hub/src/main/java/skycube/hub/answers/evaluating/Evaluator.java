@@ -285,6 +285,7 @@ public final class Evaluator {
         AnswerVersion result = advice.result();
         long workMillis = one.evaluation().workMillis();
         pending.want(advice.asks(), advice.haste(), hub.now());
+        pending.keep(one.evaluation().ranks());
         pending.expectSitesOf(one.windowSites());
         if (pending.sharedPlan().panes().isPresent()) {
             // What the sites have sent of the whole window may be less than its panes have shown.

@@ -102,6 +102,7 @@ public final class LargeFinals {
         boolean isFull = ledger.full().contains(pending.windowId());
         if (!one.conclusion().result().exact()
                 && (pending.merge().isNeeded()
+                        || one.evaluation().cannotSearchRanks(one.conclusion())
                         || (isFull && one.evaluation().needsManyPercentiles(one.conclusion())))) {
             return Optional.of(pursueMerge(pending, hub));
         }

@@ -1,6 +1,7 @@
 package skycube.hub.answers.evaluating;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -206,6 +207,14 @@ public final class RefinementScheduler {
         SiteTotals siteTotals = ask.restart() ? null : siteTotalsOf(standing, windowIdOf(ask));
         boolean canGoOn =
                 siteTotals != null && siteTotals.follows(standing.chain().id());
+        // A site that has followed the search so far needs only its newest order. One that does not reply gets them
+        // all.
+        if (canGoOn
+                && want.sentAt == Now.LONG_AGO
+                && ask.ranks().size() > 1
+                && pending.rankSearches().goesOnAt(standing.name())) {
+            ask = ask.withRanks(List.of(ask.ranks().getLast()));
+        }
         orders.to(standing.name()).ask(ask.withRestart(!canGoOn), hub.now());
         want.sentAt = hub.now().elapsed();
     }

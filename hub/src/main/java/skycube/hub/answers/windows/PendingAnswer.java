@@ -23,6 +23,7 @@ import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.windows.PublishDelay.LinkConditions;
 import skycube.hub.asks.DecidingGroups.Blur;
 import skycube.hub.asks.OpenWindowSteering.Haste;
+import skycube.hub.asks.RankSearches;
 import skycube.hub.asks.SteeringChangeFilter;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
@@ -49,6 +50,7 @@ public final class PendingAnswer implements WindowFacts {
     private final MergeProgress merge = new MergeProgress();
     private final PeerFinalInquiry inquiry;
     private SiteAsks asks = SiteAsks.NONE;
+    private RankSearches ranks = RankSearches.NONE;
     private Set<String> withoutBundle = Set.of();
     private final SteeringChangeFilter steering = new SteeringChangeFilter();
     private Haste haste = Haste.NONE;
@@ -160,6 +162,22 @@ public final class PendingAnswer implements WindowFacts {
 
     public SiteAsks asks() {
         return asks;
+    }
+
+    /** Those of the last evaluation, unless the next has begun. */
+    public RankSearches rankSearches() {
+        return ranks;
+    }
+
+    /** An evaluation that fails may leave them halfway through a round, so only one that succeeds gives them back. */
+    public RankSearches takeRankSearches() {
+        RankSearches taken = ranks;
+        ranks = RankSearches.NONE;
+        return taken;
+    }
+
+    public void keep(RankSearches searches) {
+        ranks = searches;
     }
 
     public Haste haste() {
@@ -276,7 +294,7 @@ public final class PendingAnswer implements WindowFacts {
     public void want(Map<String, Ask> wanted, Haste wantedHaste, Now now) {
         sharedPlan.wake();
         haste = wantedHaste;
-        schedule.onAsked(wanted.values().stream().anyMatch(ask -> !ask.ranges().isEmpty()));
+        schedule.onAsked(wanted.values().stream().anyMatch(Ask::isForPercentiles));
         asks = asks.replacedBy(wanted, sharedPlan.siteNumbers(), now);
     }
 
@@ -340,6 +358,7 @@ public final class PendingAnswer implements WindowFacts {
             want(Map.of(), haste, now);
             touch();
         }
+        ranks = RankSearches.NONE;
         answer.evict(now);
     }
 

@@ -32,6 +32,7 @@ import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.sql.Plan;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FreshnessBudget;
@@ -73,6 +74,7 @@ public final class SharedPlan {
     private int usualPanels;
 
     private long finalsMillis;
+    private boolean searchesRanks;
     private long nextStart = Long.MIN_VALUE;
     private boolean hasOldWindowsToOpen;
 
@@ -106,6 +108,7 @@ public final class SharedPlan {
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
 
         shape = plan.view().shape();
+        searchesRanks = Feature.RANK_SEARCHES.isOnIn(fleet);
         finalsMillis = fleet.finalsMillis();
         selection = selections.of(plan, fleet);
         views = new ReportedViews(plan, panes.isEmpty(), fleet);
@@ -118,6 +121,7 @@ public final class SharedPlan {
     }
 
     void onFleet(Fleet fleet) {
+        searchesRanks = Feature.RANK_SEARCHES.isOnIn(fleet);
         finalsMillis = fleet.finalsMillis();
         SiteSelection covered = selections.of(plan, fleet);
         boolean hasChanged = views.onFleet(fleet) || !covered.sites().equals(selection.sites());
@@ -180,6 +184,11 @@ public final class SharedPlan {
 
     public ViewShape shape() {
         return shape;
+    }
+
+    /** Whether the fleet allows rank searches. */
+    public boolean searchesRanks() {
+        return searchesRanks;
     }
 
     public boolean hasPercentiles() {

@@ -1,0 +1,172 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.Tampering.decoding;
+import static skycube.lab.sim.Tampering.replace;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.HubDependencies;
+import skycube.hub.model.Answer;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.QueryModel;
+import skycube.lab.sim.judge.SelectedValue;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.TestHooks;
+import skycube.sql.Row;
+import skycube.testing.Slow;
+import skycube.wire.RankReply;
+import skycube.wire.Report.Status;
+
+/** Percentiles of so many groups that the hubs find them by rank. {@code skycube simulate --ranks} runs more seeds. */
+@Slow
+class RankSearchTest {
+    private static final TrafficSettings MANY_DOMAINS = new TrafficSettings(80, 600, 0.3, false, 45);
+    private static final QueryModel LISTING = QueryModel.by("domain", SelectedValue.P99, SelectedValue.MEDIAN);
+
+    private final LongAdder replies = new LongAdder();
+    private final LongAdder splits = new LongAdder();
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 8})
+    void everyPromiseHoldsThroughRandomFaults(long seed) {
+        Outcome outcome = Simulation.run(RankSearchScenarios.in(Scenario.of(seed)), counting(), (_, _, _) -> {});
+
+        assertThat(outcome.report()).isEmpty();
+        assertThat(replies.sum()).isPositive();
+    }
+
+    @Test
+    void theJudgeCatchesAReplyThatIsOffByABit() {
+        // Only a late reply has values, and the first of its plain bits are their last ones.
+        TestHooks bug = changingStatuses(status -> withReplies(status, bytes -> {
+            if (bytes.length > 4 && bytes.length < 200 && bytes[1] > 0) {
+                bytes[2] ^= 1;
+            }
+            return bytes;
+        }));
+
+        Outcome outcome =
+                Simulation.run(Scenario.calm(MANY_DOMAINS, StandingQuery.of(LISTING, 10)), bug, (_, _, _) -> {});
+
+        assertThat(outcome.violation().map(Violation::promise)).contains(Promise.EXACT_IS_THE_TRUTH);
+    }
+
+    @Test
+    void aWindowWhoseRepliesMakeNoSenseBecomesFinalByAMergeOnDisk() {
+        var hubs = new TwoHubs(changingStatuses(status -> withReplies(status, _ -> new byte[9])), 3, MANY_DOMAINS);
+        var queries = new JudgedQueries(hubs);
+        queries.put("listing", LISTING, 10, 10);
+
+        hubs.runUntil(110);
+
+        queries.assertFinalAndRightUpTo(80);
+    }
+
+    @Test
+    void aSearchGoesOnAfterBothHubsAndEverySiteHaveRestartedInTheMiddleOfIt() {
+        var hubs = new TwoHubs(counting(), 3, MANY_DOMAINS);
+        var queries = new JudgedQueries(hubs);
+        queries.put("listing", LISTING, 10, 10);
+        hubs.runUntil(70);
+        hubs.runWhile(() -> replies.sum() < 12);
+        assertThat(hubs.isFinal(EAST, "listing", 60)).isFalse();
+
+        List.of(EAST, WEST).forEach(hub -> hubs.restartOn(hub, hubs.machine(hub).disk()));
+        for (int site = 0; site < 3; site++) {
+            hubs.stopSite(site);
+            hubs.world().sites().get(site).nodes().forEach(node -> node.start());
+        }
+        hubs.run(45);
+
+        queries.assertFinalAndRightUpTo(80);
+        assertThat(splits.sum()).isZero();
+    }
+
+    @Test
+    void anAnswerWithoutAnAbsentSiteIsExactAndBecomesFinalThoughTheSitesAreNeverAllInReach() {
+        var hubs = new TwoHubs(counting(), 4, MANY_DOMAINS);
+        var queries = new JudgedQueries(hubs);
+        queries.put("listing", LISTING, 10, 10);
+        hubs.separate("s0", "east", "west");
+        hubs.runUntil(100);
+        Answer withoutOne = hubs.answer(EAST, "listing", 60);
+        assertThat(withoutOne.exact()).isTrue();
+        assertThat(withoutOne.missing()).containsExactly("s0");
+        var _ = queries.check("listing", withoutOne);
+
+        for (int turn = 0; turn < 12 && !hubs.isFinal(EAST, "listing", 60); turn++) {
+            hubs.separate("s" + (turn + 1) % 2, "east", "west");
+            hubs.join("s" + turn % 2, "east", "west");
+            hubs.run(25);
+        }
+        hubs.run(10);
+
+        queries.assertFinalAndRightUpTo(70);
+    }
+
+    @Test
+    void largeGroupsHaveBoundsWithinAQuarterWhileTheirWindowIsOpen() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2, new TrafficSettings(600, 600, 0.9, false, 45));
+        var queries = new JudgedQueries(hubs);
+        queries.put("listing", QueryModel.by("domain", SelectedValue.P99), 30, 30);
+        List<Answer> answers = hubs.follow(EAST, "listing", OptionalLong.empty());
+        hubs.runUntil(85);
+
+        Answer open = answers.getLast();
+        var _ = queries.check("listing", open);
+        assertThat(open.rows().page(0, 1_000)).hasSizeGreaterThan(500).allSatisfy(row -> {
+            if (row.values().getLast() instanceof Row.Bounded bounds && isLarge(row)) {
+                assertThat(bounds.high().doubleValue())
+                        .isLessThan(1.25 * bounds.low().doubleValue());
+            }
+        });
+    }
+
+    private static boolean isLarge(Row row) {
+        return row.values().getFirst() instanceof Row.Exact(String domain) && domain.matches("d[0-9]{1,2}[.].*");
+    }
+
+    private TestHooks counting() {
+        return changingStatuses(status -> {
+            replies.add(status.ranks().stream()
+                    .filter(part -> part.bytes().length > 0)
+                    .count());
+            splits.add(status.splits().size());
+            return status;
+        });
+    }
+
+    private static Status withReplies(Status status, UnaryOperator<byte[]> change) {
+        return replace(
+                status,
+                "ranks",
+                status.ranks().stream()
+                        .map(part -> new RankReply(
+                                part.key(),
+                                part.isLast(),
+                                change.apply(part.bytes().clone())))
+                        .toList());
+    }
+
+    private static TestHooks changingStatuses(UnaryOperator<Status> change) {
+        return new TestHooks() {
+            @Override
+            public HubDependencies hub(HubDependencies parts) {
+                return decoding(
+                        parts,
+                        report -> replace(
+                                report,
+                                "statuses",
+                                report.statuses().stream().map(change).toList()));
+            }
+        };
+    }
+}
