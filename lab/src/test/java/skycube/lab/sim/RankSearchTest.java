@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.Tampering.around;
 import static skycube.lab.sim.Tampering.decoding;
 import static skycube.lab.sim.Tampering.replace;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -9,17 +10,25 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.HubDependencies;
+import skycube.cube.HistogramBuckets;
+import skycube.cube.ViewShape;
+import skycube.cube.aggregate.SpanValues;
 import skycube.hub.model.Answer;
+import skycube.hub.model.HubDependencies;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.TestHooks;
+import skycube.site.Cube;
+import skycube.site.uplink.Uplink;
 import skycube.sql.Row;
 import skycube.testing.Slow;
 import skycube.wire.RankReply;
@@ -44,14 +53,18 @@ class RankSearchTest {
     }
 
     @Test
-    void theJudgeCatchesAReplyThatIsOffByABit() {
-        // Only a late reply has values, and the first of its plain bits are their last ones.
-        TestHooks bug = changingStatuses(status -> withReplies(status, bytes -> {
-            if (bytes.length > 4 && bytes.length < 200 && bytes[1] > 0) {
-                bytes[2] ^= 1;
+    void theJudgeCatchesASiteThatCountsEachValueAsItsBucketsLeast() {
+        TestHooks bug = new TestHooks() {
+            @Override
+            public Uplink.Parts uplink(Uplink.Parts parts) {
+                return replace(parts, Cube.class, around(Cube.class, parts.cube(), "withValues", (arguments, real) -> {
+                    @SuppressWarnings("unchecked")
+                    var work = (Function<SpanValues, Object>) arguments[2];
+                    arguments[2] = (Function<SpanValues, Object>) values -> work.apply(new RoundedValues(values));
+                    return real.get();
+                }));
             }
-            return bytes;
-        }));
+        };
 
         Outcome outcome =
                 Simulation.run(Scenario.calm(MANY_DOMAINS, StandingQuery.of(LISTING, 10)), bug, (_, _, _) -> {});
@@ -102,7 +115,7 @@ class RankSearchTest {
         assertThat(withoutOne.missing()).containsExactly("s0");
         var _ = queries.check("listing", withoutOne);
 
-        for (int turn = 0; turn < 12 && !hubs.isFinal(EAST, "listing", 60); turn++) {
+        for (int turn = 0; turn < 8; turn++) {
             hubs.separate("s" + (turn + 1) % 2, "east", "west");
             hubs.join("s" + turn % 2, "east", "west");
             hubs.run(25);
@@ -118,20 +131,48 @@ class RankSearchTest {
         var queries = new JudgedQueries(hubs);
         queries.put("listing", QueryModel.by("domain", SelectedValue.P99), 30, 30);
         List<Answer> answers = hubs.follow(EAST, "listing", OptionalLong.empty());
-        hubs.runUntil(85);
+        hubs.runUntil(115);
 
         Answer open = answers.getLast();
         var _ = queries.check("listing", open);
-        assertThat(open.rows().page(0, 1_000)).hasSizeGreaterThan(500).allSatisfy(row -> {
-            if (row.values().getLast() instanceof Row.Bounded bounds && isLarge(row)) {
-                assertThat(bounds.high().doubleValue())
-                        .isLessThan(1.25 * bounds.low().doubleValue());
-            }
-        });
+        List<Double> widths = open.rows().page(0, 1_000).stream()
+                .filter(RankSearchTest::isLarge)
+                .map(row -> (Row.Bounded) row.values().getLast())
+                .map(bounds -> bounds.high().doubleValue() / bounds.low().doubleValue())
+                .toList();
+        assertThat(widths)
+                .hasSizeGreaterThan(15)
+                .allMatch(width -> width < 1.25)
+                .anyMatch(width -> width > 1.1)
+                .anyMatch(width -> width < 1.03);
+    }
+
+    private record RoundedValues(SpanValues real) implements SpanValues {
+        @Override
+        public <T> T gather(Supplier<T> empty, BiConsumer<T, byte[]> add) {
+            return real.gather(empty, add);
+        }
+
+        @Override
+        public <T extends Reader> T read(ViewShape shape, Supplier<T> empty) {
+            T reader = empty.get();
+            real.read(shape, () -> new Reader() {
+                @Override
+                public boolean enter(int distribution, byte[] key, int keyLength, int bucket) {
+                    return reader.enter(distribution, key, keyLength, bucket);
+                }
+
+                @Override
+                public void add(long value, long count) {
+                    reader.add(HistogramBuckets.low(HistogramBuckets.of(value)), count);
+                }
+            });
+            return reader;
+        }
     }
 
     private static boolean isLarge(Row row) {
-        return row.values().getFirst() instanceof Row.Exact(String domain) && domain.matches("d[0-9]{1,2}[.].*");
+        return row.values().getFirst() instanceof Row.Exact(String domain) && domain.matches("d[0-2]?[0-9][.].*");
     }
 
     private TestHooks counting() {

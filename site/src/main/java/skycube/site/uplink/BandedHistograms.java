@@ -16,16 +16,16 @@ import skycube.cube.GroupKeyBuilder;
 import skycube.cube.KeyedTotals;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.PartialTotals;
+import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.PercentileBands;
-import skycube.wire.RankOrder;
 
 /**
  * Turns the histograms that leave one window into runs, as its {@link SendPolicy} says. It keeps their buckets, so that after a change of the
  * bands each new run can be sent with all that the window has had in it. Only a window's first groups are kept, and others cross as they are.
  *
- * <p>A window that begins with many groups has no bands. It has {@link RoughHistograms}, if those will do.
+ * <p>A window that is expected to have many groups has no bands. It has {@link RoughHistograms}, if those will do.
  */
 final class BandedHistograms {
     private static final long CELL_BYTES = 24;
@@ -123,9 +123,9 @@ final class BandedHistograms {
     }
 
     /** Takes note of a block that is about to cross. */
-    Form formOf(PartialTotals block) {
-        if (!hasBegun && needsFewBuckets() && block.groups().size() > RankOrder.FEW_GROUPS) {
-            rough = policy.bands().roughHistograms();
+    Form formOf(Span window, PartialTotals block) {
+        if (needsFewBuckets() && policy.hasManyGroups(window, block.groups().size()) && !hasBegun) {
+            rough = policy.newRoughHistograms();
         }
         hasBegun = true;
         if (rough != null) {
@@ -183,7 +183,7 @@ final class BandedHistograms {
     }
 
     long memoryBytes() {
-        return memoryBytes + (rough == null || rough == RoughHistograms.EVEN ? 0 : rough.memoryBytes());
+        return memoryBytes + (rough == null ? 0 : rough.memoryBytes());
     }
 
     private Function<GroupKey, PercentileBands> bands() {

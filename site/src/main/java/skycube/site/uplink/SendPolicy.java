@@ -10,6 +10,7 @@ import skycube.cube.GroupKey;
 import skycube.cube.HistogramBuckets;
 import skycube.cube.Now;
 import skycube.cube.ReportPace;
+import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.ViewShape;
@@ -19,6 +20,7 @@ import skycube.wire.FreshnessBudget;
 import skycube.wire.OrderMessage.Detail;
 import skycube.wire.OrderMessage.Steer;
 import skycube.wire.PercentileBands;
+import skycube.wire.RankOrder;
 import skycube.wire.SendThreshold;
 
 /** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
@@ -48,6 +50,11 @@ final class SendPolicy {
 
     private boolean holdsBackOpenWindows;
 
+    /** The latest end of a window that has sent many groups in one block. */
+    private long manyGroupsUntil = Long.MIN_VALUE;
+
+    private RoughHistograms lastRough = RoughHistograms.EVEN;
+
     /** @param bands those of the whole view, whose windows share their blocks */
     SendPolicy(WantedPercentileBands bands) {
         this.bands = bands;
@@ -63,6 +70,18 @@ final class SendPolicy {
 
     WantedPercentileBands bands() {
         return bands;
+    }
+
+    /** Notes a block that is about to cross. Returns whether its window, or one just before it, has had many groups in one. */
+    boolean hasManyGroups(Span window, int groups) {
+        manyGroupsUntil = groups > RankOrder.FEW_GROUPS ? Math.max(manyGroupsUntil, window.end()) : manyGroupsUntil;
+        return groups > RankOrder.FEW_GROUPS || (window.start() <= manyGroupsUntil && manyGroupsUntil <= window.end());
+    }
+
+    /** For one window. */
+    RoughHistograms newRoughHistograms() {
+        lastRough = bands.areWindowsApart() ? lastRough.next(bands.roughFrom()) : RoughHistograms.EVEN;
+        return lastRough;
     }
 
     Function<GroupKey, PercentileBands> bandsByGroup(ViewShape shape) {

@@ -37,9 +37,8 @@ final class WantedPercentileBands {
         return roughFrom != ViewDemand.NOT_ROUGH;
     }
 
-    /** For one window. */
-    RoughHistograms roughHistograms() {
-        return areWindowsApart ? new RoughHistograms(roughFrom) : RoughHistograms.EVEN;
+    double roughFrom() {
+        return roughFrom;
     }
 
     /** Windows that overlap get no bands, since each would have to keep the buckets that they share. */

@@ -382,7 +382,7 @@ final class WindowOutbox {
 
     /** Call it once for each block that is leaving. */
     BandedHistograms.Form formOf(PartialTotals block) {
-        return histograms.formOf(block);
+        return histograms.formOf(window, block);
     }
 
     /** Whether it has left out buckets that it cannot send later. */

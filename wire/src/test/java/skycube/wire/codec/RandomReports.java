@@ -19,7 +19,6 @@ import skycube.cube.RangeSplit;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.cube.WindowSeries;
-import skycube.wire.RankReply;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Coarse;
@@ -79,13 +78,7 @@ final class RandomReports {
                 rarely() ? value() : 0,
                 rarely() ? 3 : 0,
                 random.nextBoolean() ? new Withheld(totals(shape), totals(shape), rarely(), coarse) : null,
-                some(2, () -> split(shape)),
-                rarely()
-                        ? some(
-                                3,
-                                () -> new RankReply(
-                                        value(), rarely(), key(shape.keys()).toArray()))
-                        : List.of());
+                some(2, () -> split(shape)));
     }
 
     private RangeSplit split(ViewShape shape) {

@@ -12,11 +12,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import skycube.cube.DistributionValueRange;
 import skycube.cube.Fold;
+import skycube.cube.GroupKey;
 import skycube.cube.GroupKeyBuilder;
+import skycube.cube.RangeSplit;
+import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.testing.Slow;
 import skycube.wire.FrameCodec;
+import skycube.wire.RankOrder;
+import skycube.wire.RankReply;
+import skycube.wire.Report;
 import skycube.wire.StatelessFrameCodec;
 
 final class RoundTripTest {
@@ -36,6 +43,25 @@ final class RoundTripTest {
     @Slow
     void bothEndsForgetAlikeWhenMemoryIsShort(int seed) {
         sendRandomFrames(new LearningCodec(1L << 8 + seed % 12), seed);
+    }
+
+    @Test
+    void rankRepliesArriveAloneAndBesideSplits() {
+        var window = new Span(0, 5_000);
+        var shape = new ViewShape(List.of(), List.of(Fold.COUNT), 1);
+        var range = new DistributionValueRange(0, new GroupKey(new byte[0]), 7, 9);
+        var split = new RangeSplit(range, List.of(new RangeSplit.Piece(8, 8, 1)));
+        byte[] reply = new byte[2 * RankReply.MAX_BYTES + 1];
+        new Random(1).nextBytes(reply);
+        List<RankReply> parts = RankReply.partsOf(RankOrder.first(List.of()), reply);
+        for (FrameCodec codec : List.of(new LearningCodec(), new StatelessFrameCodec())) {
+            var link = new Link(codec);
+            for (List<RangeSplit> splits : List.of(List.<RangeSplit>of(), List.of(split))) {
+                var status =
+                        new Report.Status(window, false, 1, 0, Report.Status.MAX_SILENT_PRODUCERS, null, splits, parts);
+                link.send(List.of(new Report(1, shape, 2, List.of(), false, List.of(), List.of(status))));
+            }
+        }
     }
 
     @Test
