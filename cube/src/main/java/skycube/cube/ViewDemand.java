@@ -249,7 +249,8 @@ public record ViewDemand(
                 owner,
                 ReportPace.ON_REQUEST,
                 ReportPace.ON_REQUEST,
-                isOneTime);
+                isOneTime,
+                roughFrom);
     }
 
     /** A demand that has no end, under the view's own id. */

@@ -347,8 +347,8 @@ public final class SiteTotals {
             keptExcesses = ratioCeilings().narrowedTo(other.ratioCeilings(), rows);
             bounds.narrowCapsTo(other.bounds);
             other.splits.values().forEach(this::addSplit);
-            addRanks(other.ranks.values());
         }
+        addRanks(other.ranks.values());
         bounds.setCeilings(ceilings);
         other.sources().forEach(sources::learn);
     }

@@ -153,9 +153,7 @@ final class FrameValidator {
             check(withheld, shape);
         }
         status.splits().forEach(split -> check(split, shape));
-        require(
-                status.ranks().isEmpty() || (status.sealedAt() != Status.OPEN && shape.distributions() > 0),
-                "a rank reply");
+        require(status.ranks().isEmpty() || shape.distributions() > 0, "a rank reply");
     }
 
     private static void check(Withheld withheld, ViewShape shape) {

@@ -98,7 +98,10 @@ final class IncrementRouter {
             if (outbox.slides().map(slides -> !withholding.contains(slides)).orElseGet(() -> passesOn(outbox))) {
                 passing.add(outbox);
             } else if (outbox.slides().isEmpty()) {
-                slice.increments.forEach(increment -> outbox.add(increment, hasTime));
+                for (SharedTotalsDelta increment : slice.increments) {
+                    outbox.dropSmallHistogramsOf(increment);
+                    outbox.add(increment, hasTime);
+                }
             }
         }
         for (SharedTotalsDelta increment : passing.isEmpty() ? List.<SharedTotalsDelta>of() : slice.increments) {

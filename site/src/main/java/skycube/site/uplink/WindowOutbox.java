@@ -310,6 +310,9 @@ final class WindowOutbox {
             loaded.withholding.addAll(withholding, () -> mergesAtOnce);
             withholding = loaded.withholding;
         }
+        if (hasDroppedHistograms) {
+            withholding.dropHistogramsExcept(policy.watched(), 0);
+        }
         thresholds.adoptFlood(loaded.flood());
         count(loaded.totals);
         changed |= !isSealed();
@@ -428,7 +431,9 @@ final class WindowOutbox {
         if (flood().isFlooded() && policy.listsAll()) {
             withholding.nameVictims();
         }
-        dropHistogramsIfNeedless();
+        if (isSealed() && !thresholds.isLimited() && withholding.groups() > RankOrder.FEW_GROUPS) {
+            dropHistogramsBelow(Long.MAX_VALUE);
+        }
         WantedGroups.Taken taken = wanted.take(maxCells, changed, hasTime);
         PartialTotals block = taken.totals();
         if (withholding.groups() == 0 && !isSummarized()) {
@@ -440,16 +445,21 @@ final class WindowOutbox {
         return takeStatus(taken.withheld(), taken.splits(), ranks.take(maxCells, frame), frame, now);
     }
 
-    /** Once all groups have crossed, a rank search finds their percentiles. Only those that a hub watches keep their bounds until then. */
-    private void dropHistogramsIfNeedless() {
-        if (isSealed()
-                && !hasDroppedHistograms
-                && histograms.needsFewBuckets()
-                && !thresholds.isLimited()
-                && withholding.groups() > RankOrder.FEW_GROUPS) {
+    /** Call it before an increment is added. Merging the buckets of many small groups would take most of the uplink's time. */
+    void dropSmallHistogramsOf(SharedTotalsDelta increment) {
+        if (hasDroppedHistograms || increment.groups().size() > RankOrder.FEW_GROUPS) {
+            dropHistogramsBelow((long) (HEAVY_SHARE * increment.totals()[0]));
+        }
+    }
+
+    /** A rank search will find the percentiles. Only the large groups, and those that a hub watches, have bounds until then. */
+    private void dropHistogramsBelow(long records) {
+        if (histograms.needsFewBuckets()) {
+            withholding.dropHistogramsExcept(policy.watched(), records);
+            if (!hasDroppedHistograms) {
+                ranks.announceLackOfHistograms();
+            }
             hasDroppedHistograms = true;
-            withholding.dropHistogramsExcept(policy.watched());
-            ranks.announceLackOfHistograms();
         }
     }
 

@@ -59,8 +59,10 @@ final class WithheldTotals {
     private int groups;
     private boolean namesVictims;
 
-    /** Once present, any other group crosses without its histograms. */
+    /** Once present, any other group loses its histograms, unless it has {@link #recordsForHistograms}. */
     private @Nullable Set<GroupKey> withHistograms;
+
+    private long recordsForHistograms;
     /** Once present, all that is withheld is only in here, and no group can be taken out. */
     private @Nullable WithheldSummary summary;
 
@@ -110,13 +112,15 @@ final class WithheldTotals {
         namesVictims = true;
     }
 
-    /** From now on only those groups have histograms. */
-    void dropHistogramsExcept(Collection<GroupKey> names) {
+    /** From now on only those groups have histograms, and any other that comes or leaves with at least so many records. */
+    void dropHistogramsExcept(Collection<GroupKey> names, long records) {
         withHistograms = new HashSet<>(names);
+        recordsForHistograms = records;
     }
 
-    private boolean hasHistograms(int row) {
+    private boolean hasHistograms(int row, long records) {
         return withHistograms == null
+                || records >= recordsForHistograms
                 || withHistograms.contains(new GroupKey(cells().keys().get(row)));
     }
 
@@ -192,7 +196,8 @@ final class WithheldTotals {
 
     /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        PartialTotals crossing = withHistograms == null ? unsent.partial() : new PartialTotals(cells(), List.of());
+        PartialTotals crossing =
+                recordsForHistograms < Long.MAX_VALUE ? unsent.partial() : new PartialTotals(cells(), List.of());
         return Math.max(1, (double) SizeEstimator.cellsOf(crossing) / Math.max(1, cells().size()));
     }
 
@@ -448,7 +453,7 @@ final class WithheldTotals {
         KeyedTotals added = more.groups();
         groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
         cells().merge(row, added, from);
-        if (hasHistograms(row)) {
+        if (hasHistograms(row, added.get(from, 0))) {
             unsent.mergeBuckets(row, more, from);
         }
         grown.set(row);
@@ -492,7 +497,7 @@ final class WithheldTotals {
     /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
     private void move(int row, PartialTotals target) {
         target.groups().add(cells(), row);
-        if (hasHistograms(row)) {
+        if (hasHistograms(row, cells().get(row, 0))) {
             unsent.moveBuckets(row, target);
         }
         sizes.onSending(row);
