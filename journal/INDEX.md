@@ -161,6 +161,7 @@
 - [Decoding frames faster, without more bytes](decisions/codec-speed.md)
 - [Decoding large listings by tables](decisions/symbol-streams.md)
 - [Facts: a site keeps what is unsent, not what was sent](decisions/facts.md)
+- [Finding the percentiles of many groups by rank](decisions/rank-searches.md)
 - [Histograms that are fine only near their percentiles](decisions/percentile-bands.md)
 - [How bytes grow, what a failover costs, and when the backlog will be done](decisions/scaling.md)
 - [Queries that nobody watches](decisions/unwatched-queries.md)
