@@ -21,6 +21,7 @@
 - [Searches of stored records](decisions/searches.md)
 - [The PostgreSQL port](decisions/postgres-port.md)
 - [Time in views](decisions/time-in-views.md)
+- [Totals of expressions at the sites](decisions/formulas.md)
 - [Translating PostgreSQL's SQL at the port](decisions/postgres-dialect.md)
 - [Values of a lookup turned null](decisions/try-corrupts-memory.md)
 - [What a parameter means](decisions/parameters.md)
