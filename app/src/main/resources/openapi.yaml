@@ -867,5 +867,6 @@ components:
         backlog_bytes: {type: integer, description: What it has yet to send.}
         silent_producers: {type: integer, description: Producers with a lease that have fallen silent.}
         windows_owed: {type: integer, description: "Ended windows that wait for it. While it is in reach, only those that ended over 30 s plus its lateness ago."}
+        owed_since: {type: [integer, "null"], description: The end of the oldest of those windows.}
         ms_to_final: {type: [integer, "null"], description: Expected from the backlog and the rate.}
         degraded_by: {$ref: "#/components/schemas/Degradations"}

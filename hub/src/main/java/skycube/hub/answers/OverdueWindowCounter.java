@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import skycube.cube.Span;
 import skycube.hub.answers.windows.ParkedRanges;
@@ -20,14 +21,16 @@ import skycube.hub.model.SiteNumbers;
  * the same sites are counted together, so the work grows with sites plus windows.
  */
 final class OverdueWindowCounter {
-    /** Both are by the number of a site. */
+    /** These three are by the number of a site. */
     private final Map<Integer, Long> counts = new HashMap<>();
 
+    private final Map<Integer, Long> oldestEnds = new HashMap<>();
     private final Map<Integer, List<BacklogForecast.Unsent>> unsent = new HashMap<>();
 
     private final LongFunction<BitSet> dueSites;
     private final Map<Long, BitSet> dueByEnd = new HashMap<>();
     private final Map<BitSet, Long> countBySites = new HashMap<>();
+    private final Map<BitSet, Long> oldestEndBySites = new HashMap<>();
 
     /** For each set of sites, the windows by view. */
     private final Map<BitSet, Map<Long, Long>> unsentBySites = new HashMap<>();
@@ -38,6 +41,7 @@ final class OverdueWindowCounter {
         countOpen(ended);
         plans.forEach(plan -> plan.backlogs().forEach(backlog -> countParked(plan, backlog.parked())));
         countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Long::sum)));
+        oldestEndBySites.forEach((sites, end) -> sites.stream().forEach(site -> oldestEnds.merge(site, end, Math::min)));
         unsentBySites.forEach((sites, byView) -> {
             var shared = new BacklogForecast.Unsent(
                     byView.values().stream().mapToLong(Long::longValue).sum(), byView);
@@ -52,6 +56,11 @@ final class OverdueWindowCounter {
         return (int) Math.min(counts.getOrDefault(site, 0L), Integer.MAX_VALUE);
     }
 
+    /** The end of the oldest of them. */
+    OptionalLong oldestEnd(int site) {
+        return oldestEnds.get(site) instanceof Long end ? OptionalLong.of(end) : OptionalLong.empty();
+    }
+
     /** Those of which the site has yet to say anything complete. A window counts once for each view. */
     List<BacklogForecast.Unsent> unsent(int site) {
         return unsent.getOrDefault(site, List.of());
@@ -62,7 +71,7 @@ final class OverdueWindowCounter {
         for (PendingAnswer pending : ended) {
             BitSet due = dueFor(pending.window());
             if (!due.isEmpty()) {
-                countBySites.merge(SiteNumbers.both(pending.asks().sites(), due), 1L, Long::sum);
+                addOverdue(SiteNumbers.both(pending.asks().sites(), due), pending.window(), 1);
                 unsentByWindow
                         .computeIfAbsent(pending.windowId(), _ -> new BitSet())
                         .or(SiteNumbers.both(pending.asks().sitesToRestart(), due));
@@ -76,9 +85,14 @@ final class OverdueWindowCounter {
         parked.all().forEach(range -> {
             Span oldest = parked.rhythm().window(range.from());
             BitSet sites = SiteNumbers.both(range.sites(), dueFor(oldest));
-            countBySites.merge(sites, parked.windowsIn(range), Long::sum);
+            addOverdue(sites, oldest, parked.windowsIn(range));
             addUnsent(sites, plan.view(oldest), parked.windowsIn(range));
         });
+    }
+
+    private void addOverdue(BitSet sites, Span oldest, long windows) {
+        countBySites.merge(sites, windows, Long::sum);
+        oldestEndBySites.merge(sites, oldest.end(), Math::min);
     }
 
     private void addUnsent(BitSet sites, long view, long windows) {

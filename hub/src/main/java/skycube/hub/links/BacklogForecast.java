@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ public final class BacklogForecast {
      * @param unsent those of which it has yet to say anything complete
      * @param mergeMillis what the hub needs to merge the site's largest windows on disk, once all has come
      */
-    public record Debt(int windows, List<Unsent> unsent, long mergeMillis) {
+    public record Debt(int windows, OptionalLong oldestEnd, List<Unsent> unsent, long mergeMillis) {
         long unsentWindows() {
             return unsent.stream().mapToLong(Unsent::windows).sum();
         }

@@ -19,6 +19,7 @@ import skycube.wire.FleetSite;
  * @param linkRate the site's estimate, in bytes a second
  * @param windowsOwed windows, counted once for each plan, that have ended and wait for this site. One that is in
  *     reach owes a window only once the time has passed in which that should have become final
+ * @param owedSince the end of the oldest of those windows
  * @param silentProducers how many producers with a lease had fallen silent when the site was last heard
  * @param millisToFinal expected; -1 while no frames come
  * @param clocksWrongByMillis how far its clocks are ahead of the fleet's time, or behind if negative. It is 0 up to 10 s
@@ -39,6 +40,7 @@ public record SiteStatus(
         Set<Answer.Degradation> degradedBy,
         long backlogBytes,
         int windowsOwed,
+ OptionalLong owedSince,
         int silentProducers,
         long millisToFinal,
         RetentionHold keeping,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Fold;
 import skycube.cube.Now;
@@ -33,6 +34,6 @@ class BacklogForecastTest {
     private long bytesFor(Map<Long, Long> windowsByView) {
         int windows = windowsByView.values().stream().mapToInt(Long::intValue).sum();
         return backlog.bytes(
-                new BacklogForecast.Debt(windows, List.of(new BacklogForecast.Unsent(windows, windowsByView)), 0));
+                new BacklogForecast.Debt(windows, OptionalLong.empty(), List.of(new BacklogForecast.Unsent(windows, windowsByView)), 0));
     }
 }
