@@ -67,6 +67,13 @@
       <version>12.1.15</version>
     </dependency>
     <dependency>
+      <!-- The console's charts. ConsoleFileHandler and package.json name the same version. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>

@@ -162,15 +162,21 @@ paths:
       summary: List the standing queries
       parameters:
         - {name: confirmed, in: query, description: "It is 503 unless the list has every acknowledged change, and a quorum of the sites has all that it lists.", schema: {type: boolean}}
+        - {name: search, in: query, description: "Only those whose name contains this, in any case.", schema: {type: string}}
+        - {name: state, in: query, schema: {enum: [suspended]}}
+        - {name: sort, in: query, description: "By cost, the most bytes a minute come first.", schema: {enum: [name, cost], default: name}}
+        - {name: limit, in: query, description: "By default, all.", schema: {type: integer, minimum: 0}}
       responses:
         "200":
-          description: All of them.
+          description: Those that match.
           content:
             application/json:
               schema:
                 type: object
                 required: [queries]
-                properties: {queries: {type: array, items: {$ref: "#/components/schemas/Query"}}}
+                properties:
+                  matching: {type: integer, description: "How many match, whatever the limit."}
+                  queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/queries/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -363,6 +369,14 @@ paths:
             application/json:
               schema: {type: object, required: [boards], properties: {boards: {type: array, items: {$ref: "#/components/schemas/Board"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/check-board:
+    post:
+      tags: [hub]
+      summary: Check a board without storing it
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BoardDocument"}}}}
+      responses:
+        "200": {description: The board with its defaults filled in., content: {application/json: {schema: {$ref: "#/components/schemas/BoardDocument"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/boards/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
@@ -370,7 +384,7 @@ paths:
     put:
       tags: [hub]
       summary: Add or replace a board of the console
-      requestBody: {required: true, description: "Up to 64 KiB.", content: {application/json: {schema: {type: object}}}}
+      requestBody: {required: true, description: "Up to 64 KiB.", content: {application/json: {schema: {$ref: "#/components/schemas/BoardDocument"}}}}
       responses:
         "200": {description: It has replaced another., content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}}
         "201": {description: It is new., content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}}
@@ -733,6 +747,36 @@ components:
       type: object
       properties: {_bounds: {$ref: "#/components/schemas/Bounds"}, _maybe: {const: true}}
       additionalProperties: {type: [string, number, boolean, array, object, "null"]}
+    BoardDocument:
+      type: object
+      required: [panels]
+      properties:
+        title: {type: string, maxLength: 200}
+        span: {type: string, default: 5m, description: "It shows the last so long, up to 400d."}
+        from: {type: [integer, string], description: "In place of span, it shows the time since then."}
+        to: {type: [integer, string], description: "With from, it is pinned."}
+        filters:
+          type: array
+          maxItems: 32
+          items:
+            type: object
+            description: Either a column and its value, or sql.
+            properties: {column: {type: string}, value: {type: [string, integer, "null"]}, excludes: {type: boolean}, sql: {type: string}}
+        panels:
+          type: array
+          minItems: 1
+          maxItems: 24
+          items:
+            type: object
+            properties:
+              title: {type: string, maxLength: 200}
+              show: {enum: [chart, total, top, lines], default: chart}
+              value: {type: string, description: "An aggregate in SQL. Lines have none."}
+              unit: {enum: [count, share, bytes, ns, us, ms, seconds], default: count}
+              per_second: {type: boolean, default: false}
+              by: {type: string, description: "A dimension. A top list needs one, and a chart may have one."}
+              limit: {type: integer, description: "Up to 8 series of a chart, 5 by default. Up to 100 rows of a top list, 10 by default."}
+              where: {type: string, description: A further condition for lines.}
     Board:
       type: object
       required: [name, owner, updated_at, bytes]

@@ -1,13 +1,13 @@
-// The hub's alerts, the firing ones first. Each leads to its rule's answer.
+// The hub's alerts, the firing ones first. Each leads to its board, and to its rule's answer.
 
 import {call} from './api.js';
 import {byId, hasSelectedText, html, isPressed, pressed, show} from './dom.js';
-import {counted, duration, value} from './format.js';
+import {counted, duration, pairs, some, value} from './format.js';
 
 /** @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: 'firing' | 'pending' | 'undecided', since: number}} Alert */
 /** @typedef {{name: string, firing: number, pending: number, undecided: number, more: number, waiting_for?: string[]}} Counts */
 /** @typedef {{url: string, failure: string | null}} Alertmanager */
-/** @typedef {(labels: Record<string, string>, since: number) => void} Opener */
+/** @typedef {(labels: Record<string, string>, since: number, target: 'board' | 'rule') => void} Opener */
 
 const SHOWN = 100;
 const PATIENCE_MILLIS = 4_000;
@@ -21,6 +21,7 @@ const MEANINGS = {
 /**
  * @param {{time: number, alertmanagers: Alertmanager[]}} status
  * @param {Opener} onOpen
+ * @returns {Promise<Counts[]>} for each rule that has an alert or waits for a site
  */
 export async function showAlerts({time, alertmanagers}, onOpen) {
   /** @type {{alerts: Alert[], rules: Counts[], more: number}} */
@@ -33,11 +34,14 @@ export async function showAlerts({time, alertmanagers}, onOpen) {
   show('alerts-summary', `${value(total('firing'))} firing, ${value(total('pending'))} pending, ${value(total('undecided'))} undecided`,
     total('firing') + total('pending') + total('undecided') > SHOWN && ` · the first ${SHOWN} are shown`,
     more > 0 && ` · ${counted(more, 'more row is', 'more rows are')} true beyond the rules’ caps`,
-    waiting.length > 0 && ` · ${counted(waiting.length, 'rule waits', 'rules wait')} for ${[...new Set(waiting.flatMap(rule => rule.waiting_for))].join(', ')}`,
+    waiting.length > 0 && ` · ${counted(waiting.length, 'rule waits', 'rules wait')} for ${some([...new Set(waiting.flatMap(rule => rule.waiting_for))])}`,
     alertmanagers.length === 0 && ' · nobody is paged, since the topology names no Alertmanager');
   show('alerts-trouble', failing.map(({url, failure}) => html('p', {}, `The Alertmanager at ${url} does not take this hub’s alerts: ${failure}`)));
-  if (hasSelectedText('alerts') || isPressed('alerts')) return;
-  show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
+  show('firing-count', total('firing') > 0 && `${value(total('firing'))} firing`);
+  if (!hasSelectedText('alerts') && !isPressed('alerts')) {
+    show('alerts', html('table', {}, html('tbody', {}, alerts.map((alert, place) => row(alert, place, time, onOpen)))));
+  }
+  return rules;
 }
 
 /** @param {Error} trouble why the list could not be fetched */
@@ -56,11 +60,10 @@ function row({labels, annotations, state, since}, place, time, onOpen) {
   const {alertname, ...others} = labels;
   return html('tr', {},
     html('td', {title: MEANINGS[state]}, html('span', {class: `badge ${TONES[state]}`}, state)),
-    html('td', {}, html('button', {id: `alert-${place}`, ...pressed(() => onOpen(labels, since))}, alertname)),
-    cell(pairs(others)), cell(annotations.description ?? pairs(annotations)), cell(`for ${duration(Math.max(0, time - since))}`));
+    html('td', {}, html('button', {id: `alert-${place}`, class: 'link to-board', ...pressed(() => onOpen(labels, since, 'board'))}, alertname)),
+    cell(pairs(others)), cell(annotations.description ?? pairs(annotations)), cell(`for ${duration(Math.max(0, time - since))}`),
+    html('td', {class: 'actions'}, !alertname.startsWith('Skycube')
+      && html('button', {id: `alert-${place}-rule`, class: 'to-rule', ...pressed(() => onOpen(labels, since, 'rule'))}, 'Its rule')));
 }
 
 const cell = (/** @type {string} */ text) => html('td', {title: text}, text);
-
-const pairs = (/** @type {Record<string, string>} */ texts) =>
-  Object.entries(texts).map(([name, text]) => `${name}=${value(text)}`).join('  ');

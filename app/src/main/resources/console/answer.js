@@ -1,19 +1,19 @@
 // The chosen query: follows its stream, keeps its latest windows, and draws them as a chart and a table.
 
 import {noteChartEnd, writeAddress} from './address.js';
+import {WINDOWS, drawAnswerChart} from './answerchart.js';
 import {call, pause, queryPath, stream} from './api.js';
-import {drawChart} from './chart.js';
 import {ChartedRows} from './charted.js';
-import {byId, hasSelectedText, html, isPressed, show, showCard} from './dom.js';
-import {bytes, counted, isNumber, millisOf, moment, plain} from './format.js';
+import {coloursOf} from './colours.js';
+import {byId, hasSelectedText, isPressed, show, showCard} from './dom.js';
+import {bytes, costOf, counted, millisOf, moment, plain} from './format.js';
 import {mayLimitTime} from './investigation.js';
 import {investigateAnswer} from './records.js';
-import {PAGE_ROWS, firstSelection, isTime, pageParameters, sortedBy} from './selection.js';
-import {SERIES, inFormerPlaces, leadingKeys} from './series.js';
+import {PAGE_ROWS, firstSelection, pageParameters, sortedBy} from './selection.js';
+import {SERIES} from './series.js';
 import {drawAnswer} from './table.js';
-import {isRowOfAlert} from './trace.js';
+import {isRowOfAlert, windowAt} from './trace.js';
 
-const WINDOWS = 30;
 const LAST_MINUTE_MILLIS = 60_000;
 const NO_BEGINNING = 'It is not clear where the span begins. Add a lower limit on ts itself to WHERE, as in ts >= now() - INTERVAL 5 MINUTE';
 const RETRY_MILLIS = 1_000;
@@ -27,8 +27,6 @@ let searching;
 
 export const shownQuery = () => byId('answer').hidden ? undefined : view?.query;
 
-export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
-
 /** So many sliding windows have begun after the one that ends next. */
 const overlapsOf = query => query ? millisOf(query.window) / millisOf(query.slide) - 1 : 0;
 
@@ -37,7 +35,7 @@ export function followQuery(query, hubTime, chosen = {}) {
   const [slide, now] = [millisOf(query.slide), hubTime()];
   begin(query.name, query.sql, {query, hubTime, chosen, earliest: Math.max(query.from, now - now % slide - (WINDOWS + overlapsOf(query) - 1) * slide),
     waiting: query.from > now ? `Its first window begins at ${moment(query.from)}.` : 'Waiting for the hub…'});
-  updateCost(query);
+  updateQuery(query);
 }
 
 /** @param question the body of `POST /v1/sql`. Without `from`, it is about the time that its SQL sets, or its last minute if it sets none */
@@ -48,12 +46,21 @@ export function showLookBack(question, plan, chosen = {}) {
 }
 
 export function showNoSuchQuery(name) {
+  leaveAnswer();
+  view = undefined;
+  ['answer-sql', 'state', 'rollups', 'rest', 'pages', 'rows'].forEach(id => show(id));
+  ['history', 'search', 'trace', 'remove', 'newest'].forEach(id => byId(id).hidden = true);
+  showCard('answer');
   show('answer-name', name);
   show('answer-about', 'There is no query of that name. It may have been removed.');
 }
 
-export function updateCost(query) {
-  if (query.id === shownQuery()?.id) {
+/** A query that has got a new definition is shown anew. */
+export function updateQuery(query) {
+  if (query.id !== shownQuery()?.id) return;
+  if (['sql', 'window', 'slide'].some(part => query[part] !== view.query[part])) {
+    followQuery(query, view.hubTime, {pinned: view.pinned, until: view.until});
+  } else {
     show('answer-about', `${query.window} windows every ${query.slide} · ${query.owner} · ${bytes(costOf(query))} a minute on the links`,
       query.shared_with > 0 && `, shared with ${counted(query.shared_with, 'other')}`,
       query.alert && ` · each row is an alert${query.alert.for === '0s' ? '' : ` after ${query.alert.for}`}`);
@@ -61,7 +68,7 @@ export function updateCost(query) {
 }
 
 /** Ends the stream, for a view that is hidden. */
-export function leaveAnswer() {
+function leaveAnswer() {
   view?.ending.abort();
   clearTimeout(searching);
   view &&= {...view};
@@ -71,8 +78,8 @@ function begin(name, sql, facts) {
   showCard('answer');
   view?.ending.abort();
   clearTimeout(searching);
-  const {column, series, pinned, group, since, until} = facts.chosen;
-  view = {sql, ...facts, column, series, pinned, group, since, until, leaders: [], keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
+  const {column, series, past, pinned, group, since, until, page} = facts.chosen;
+  view = {sql, ...facts, column, series, past, pinned, group, since, until, linkedPage: page, leaders: [], keyOf: row => JSON.stringify(view.keys.map(key => plain(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
@@ -109,7 +116,7 @@ async function keepLoaded(mine) {
 }
 
 function remember() {
-  if (view.selection) writeAddress({...view, ...view.selection, query: view.query?.name});
+  if (view.selection) writeAddress({...view, ...view.selection, query: view.query?.name, page: view.paging ? view.paging.offset / PAGE_ROWS + 1 : view.linkedPage});
 }
 
 /** The hub refuses a question without `from` unless its SQL says where it begins. Any other fault is found again by the second request. */
@@ -190,21 +197,23 @@ function keep(mine, answer) {
 
 /**
  * Later pages follow the first one's cursor, so that all are of one revision and each row comes once. If the hub has let go of that
- * revision, the page is taken from a newer one, and says so.
+ * revision, the page is taken from a newer one, and says so. A link's page has no cursor that leads to it.
  */
 async function turnPage(mine, shown, offset) {
-  const cursors = [...mine.paging?.cursors ?? [], shown.cursor].slice(0, offset / PAGE_ROWS);
+  const known = mine.linkedPage > 2 ? [] : [...mine.paging?.cursors ?? [], shown.cursor];
+  const cursors = Array.from({length: offset / PAGE_ROWS}, (_, page) => known[page]);
   /** @type {{offset: number, cursors: string[], answer?: any, trouble?: string}} */
   const paging = {offset, cursors, trouble: mine.paging?.trouble};
   byId('rows').scrollTop = 0;
-  choose({paging: offset > 0 ? paging : undefined, pinned: mine.query && shown.window.start});
+  choose({linkedPage: undefined, paging: offset > 0 ? paging : undefined, pinned: mine.query && shown.window.start});
   while (mine === view && mine.paging === paging && !paging.answer) {
     try {
-      paging.answer = await fetchRows(mine, shown, new URLSearchParams({limit: String(PAGE_ROWS), cursor: cursors.at(-1)})).catch(trouble => {
-        if (trouble.status !== 410) throw trouble;
-        paging.trouble = 'revised since the first page, so pages may repeat or skip rows';
+      const byOffset = () => {
+        if (!shown.final) paging.trouble = 'revised since the first page, so pages may repeat or skip rows';
         return fetchWindow(mine, shown, offset);
-      });
+      };
+      paging.answer = await (!cursors.at(-1) ? byOffset() : fetchRows(mine, shown, new URLSearchParams({limit: String(PAGE_ROWS), cursor: cursors.at(-1)}))
+        .catch(trouble => trouble.status === 410 ? byOffset() : Promise.reject(trouble)));
       mine.trouble = undefined;
     } catch (trouble) {
       mine.trouble = `stale: ${trouble.message}`;
@@ -246,57 +255,61 @@ function redraw() {
 
 function draw() {
   byId('paused').hidden = !hasSelectedText('answer');
-  if (byId('answer').hidden || !byId('paused').hidden) return;
-  if (isPressed('rows')) return redraw();
+  if (!view || byId('answer').hidden || !byId('paused').hidden) return;
+  if (isPressed('rows') || isPressed('chart')) return redraw();
   const windows = windowsToDraw(view);
   // A window that has only just begun has no rows yet, and the one before it says more.
   const shown = view.pinned ? view.answers.get(view.pinned) : windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
-  const values = shown?.columns.filter(column =>
-    !view.keys.includes(column) && !isTime(view.plan, column) && shown.rows.every(row => row[column] === null || isNumber(row[column]))) ?? [];
-  if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column, ...column === view.column && {selected: ''}}, column)));
-  const leading = leadingKeys(view.pinned && shown?.rows.length > 0 ? [shown] : windows, view.keyOf, view.selection?.sort ? undefined : values[0]);
-  view.leaders = inFormerPlaces(leading, view.leaders);
-  const series = view.series ?? view.leaders;
+  if (shown && view.linkedPage > 1) turnPage(view, shown, (view.linkedPage - 1) * PAGE_ROWS);
+  const series = drawAnswerChart(view, windows, shown, {redraw, choose, onOldWindow});
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
   if (view.query && !view.until && windows.length > 0) noteChartEnd(view.query.name, windows.at(-1).window.start);
   byId('newest').hidden = !view.pinned && !view.until;
-  byId('history').hidden = !view.query || values.length === 0;
   byId('search').hidden = Boolean(view.isRemoved);
   byId('trace').hidden = !view.plan?.at_sites.length;
   byId('remove').hidden = !view.query || view.isRemoved;
-  if (!byId('history').hidden) {
-    const slide = millisOf(view.query.slide);
-    const latest = windows.filter(answer => answer.window.start > windows.at(-1).window.start - WINDOWS * slide);
-    drawChart({windows: view.charted.addedTo(latest, view.series ?? [], Boolean(view.selection.search)), shownStart: shown.window.start, series, keyOf: view.keyOf,
-      column: byId('charted').value, slide, onWindow: pinned => choose({pinned, paging: undefined})});
-  }
   const page = view.paging ? view.paging.answer : shown;
-  drawAnswer(page, {...view, series: view.query ? series : [], onRow: toggle, offset: view.paging?.offset, trouble: view.trouble ?? view.paging?.trouble,
+  const colours = coloursOf(series);
+  drawAnswer(page, {...view, colours: new Map(series.map((key, place) => [key, colours[place]])), onRow: view.query && toggle,
+    offset: view.paging?.offset, trouble: view.trouble ?? view.paging?.trouble,
     hasNoStart: view.plan?.at_sites.length === 0 && view.question && view.question.from === undefined,
     waiting: shown ? 'Fetching that page…' : view.waiting,
+    onRetry: view.question && (shown ? !shown.final : view.trouble) && askAgain,
     onColumn: column => select(sortedBy(view.selection, column, view.keys.includes(column))),
     onOffset: offset => turnPage(view, page, offset)});
+}
+
+function askAgain() {
+  view.waiting = 'Asking the sites…';
+  load(view.selection);
+}
+
+/** The stream has not brought that window, so it is fetched. */
+function onOldWindow(pinned) {
+  Object.assign(view, {pinned, waiting: 'Fetching that window…'});
+  load(view.selection);
 }
 
 /**
  * The time behind what is on show: the chosen window, or a link's whole chart. Otherwise it begins with the newest window that
  * has the alert's row, or any row without an alert.
  */
-function timeOnShow({query, plan, answers, pinned, until, group, since, hubTime}) {
+function timeOnShow({query, plan, answers, past, pinned, until, group, since, hubTime}) {
   if (!query) return windowsOf(view)[0]?.window;
   const [length, slide] = [millisOf(query.window), millisOf(query.slide)];
   if (answers.has(pinned)) return answers.get(pinned).window;
+  if (past) return {start: past.from, end: past.to};
   if (until) return {start: Math.max(query.from, until - (WINDOWS - 1) * slide), end: until + length};
   const newest = windowsToDraw(view).findLast(answer => answer.rows.some(row => !group || (!row._maybe && isRowOfAlert(row, plan, group))));
-  return {start: newest?.window.start ?? Math.ceil((group && since ? since : hubTime()) / slide) * slide - length};
+  return {start: newest?.window.start ?? windowAt(query, group && since ? since : hubTime()).start};
 }
 
 byId('trace').onclick = () => {
   const answer = view.query ? view.answers.get(view.pinned) : windowsOf(view)[0];
   const rows = (answer ? [answer] : windowsOf(view)).flatMap(each => each.rows);
-  leaveAnswer();
   investigateAnswer(view.plan, {group: view.group, search: view.selection?.search ?? '', rows}, timeOnShow(view));
 };
+byId('answer').addEventListener('leave', leaveAnswer);
 byId('charted').onchange = () => choose({column: byId('charted').value});
 byId('newest').onclick = () => view.until ? followQuery(view.query, view.hubTime, {...view, ...view.selection, pinned: undefined, until: undefined})
   : choose({pinned: undefined, paging: undefined});
@@ -312,4 +325,3 @@ byId('remove').onclick = () => {
   }
 };
 document.addEventListener('selectionchange', () => view && hasSelectedText('answer') === byId('paused').hidden && redraw());
-addEventListener('resize', () => view && redraw());

@@ -2,6 +2,7 @@
 
 const SILENCE_MILLIS = 10_000; // three missed heartbeats
 const PATIENCE_MILLIS = 30_000;
+const RETRY_MILLIS = 2_000;
 
 export class Problem extends Error {
   constructor(body) {
@@ -14,10 +15,32 @@ export const queryPath = name => `/v1/queries/${encodeURIComponent(name)}`;
 
 export const pause = millis => new Promise(resume => setTimeout(resume, millis));
 
-/** @returns {Promise<any>} */
-export async function call(method, path, body, patienceMillis = PATIENCE_MILLIS) {
-  const reply = await request(path, {method, body: JSON.stringify(body), signal: AbortSignal.timeout(patienceMillis)});
-  return reply.status === 204 ? null : parse(await reply.text());
+/** @type {(method: string, path: string, body?: any, patienceMillis?: number, signal?: AbortSignal) => Promise<any>} */
+export async function call(method, path, body, patienceMillis = PATIENCE_MILLIS, signal = new AbortController().signal) {
+  const reply = await request(path, {method, body: JSON.stringify(body), signal: AbortSignal.any([signal, AbortSignal.timeout(patienceMillis)])});
+  return reply.status === 204 ? null : parse(await reply.text().catch(noAnswer));
+}
+
+/**
+ * Repeats requests that are safe to repeat for as long as the hub cannot answer them. A refusal is thrown.
+ *
+ * @template T
+ * @param {() => Promise<T>} task
+ * @param {(trouble: Error) => void} onDelay
+ * @param {AbortSignal} signal once it is aborted, any failure is thrown
+ * @returns {Promise<T>}
+ */
+export async function untilAnswered(task, onDelay, signal) {
+  for (; ;) {
+    try {
+      return await task();
+    } catch (trouble) {
+      if (signal.aborted || !(trouble.cause || [429, 503].includes(trouble.status))) throw trouble;
+      onDelay(trouble);
+      await pause(RETRY_MILLIS);
+      if (signal.aborted) throw trouble;
+    }
+  }
 }
 
 /** Hands over each answer of one stream. It ends by throwing. EventSource would do, but cannot send a token. */
@@ -34,6 +57,7 @@ export async function stream(path, signal, onAnswer) {
     for (const event of events.filter(each => each.startsWith('event: answer'))) {
       onAnswer(parse(event.slice(event.indexOf('{'))));
     }
+    if (events.some(each => each.startsWith('event: deleted'))) throw new Problem({status: 404, detail: 'the query was deleted'});
   }
 }
 

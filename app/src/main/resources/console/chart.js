@@ -1,114 +1,134 @@
-// One value of a few rows, window by window. Each window has a step of its own and nothing joins them, so where a row
-// or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
+// One value of a few rows, window by window. Over the plot lies an element for each window, which marks what the window lacks,
+// has its exact values as text, and takes the keyboard.
 
-import {byId, classes, html, pressed, show, svg} from './dom.js';
-import {clock, compact, day, isNumber, range, unrounded, value as text} from './format.js';
+import {coloursOf} from './colours.js';
+import {byId, classes, html, moveByArrows, pressed, show} from './dom.js';
+import {clock, day, inUnit, isNumber, range, some, unrounded, value as text} from './format.js';
+import {Plot} from './plot.js';
 import {gapsOf, stateOf} from './table.js';
 
-const HEIGHT = 230;
-const [LEFT, RIGHT, TOP, BOTTOM] = [56, 28, 8, 30];
+/** @import {Format} from './format.js' */
+/** @import {Step} from './plot.js' */
+/** @import {Answer, Row} from './questions.js' */
+
+/**
+ * @typedef {object} Chart
+ * @property {string} [prefix] begins the ids of its elements `chart`, `series` and `gaps`
+ * @property {Answer[]} windows the oldest first
+ * @property {number} slide the width of each
+ * @property {string[]} series the keys of the rows to draw
+ * @property {(row: Row) => string} keyOf
+ * @property {string} column
+ * @property {Format} [format]
+ * @property {{start: number, end: number}} [marked] the windows that begin in it are outlined
+ * @property {Answer} [resting] the window whose values the legend has while the pointer is elsewhere
+ * @property {(start: number) => void} [onWindow] for a press on one window
+ * @property {(from: number, to: number) => void} [onSpan] for a drag over some, or without `onWindow` for Enter or a double click on one
+ * @property {(key: string) => void} [onSeries] for a press on a name in the legend
+ */
+
 const MIN_SLOTS = 8;
-const LABEL_WIDTH = 90;
-const STRIP_HEIGHT = 4;
+const DAY_MILLIS = 864e5;
 
-/** @param {any} chart its `prefix` begins the ids of its elements. It has `onWindow` for a press on one window, or `onSpan` for a drag over some */
-export function drawChart({prefix = '', windows, shownStart, series, keyOf, column, slide, tickText = compact, onWindow, onSpan}) {
-  const width = byId(`${prefix}chart`).clientWidth;
-  const shown = windows.find(answer => answer.window.start === shownStart);
-  const first = windows[0].window.start;
-  const slots = Math.max(MIN_SLOTS, (windows.at(-1).window.start - first) / slide + 1);
-  const slotWidth = (width - LEFT - RIGHT) / slots;
-  const x = start => LEFT + (start - first) / slide * slotWidth;
-  const points = windows.flatMap(answer => pointsOf(answer, series, keyOf, column));
-  const scale = scaleOf(points.flatMap(point => [point.value, point.low, point.high]).filter(Number.isFinite));
-  const labelEvery = Math.ceil(LABEL_WIDTH / slotWidth);
-  const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
-  const mayHideRows = answer =>
-    (answer.unlisted || answer.mayLackRows) && points.filter(point => point.answer === answer).length < series.length;
-  const choosing = onSpan ? dragging(slide, onSpan) : start => pressed(() => onWindow(start));
-  const showLegend = answer => show(`${prefix}series`, series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key),
-    points.filter(point => point.answer === answer && point.index === index).map(point => html('b', {}, ` ${amountOf(point)}`)))),
-  answer && html('span', {}, ` at ${clock(answer.window.start)}`));
-  const interaction = answer => ({
-    id: `${prefix}window-${answer.window.start}`, tabindex: answer === (shown ?? windows.at(-1)) ? 0 : -1, ...choosing(answer.window.start),
-    mouseenter: () => showLegend(answer), focus: () => showLegend(answer), mouseleave: () => showLegend(undefined),
-  });
-  show(`${prefix}gaps`, windows.some(mayHideRows)
+/** @type {Map<HTMLElement, Plot>} */
+const plots = new Map();
+
+/** @returns {Plot} */
+export function plotIn(/** @type {HTMLElement} */ element) {
+  for (const [former, plot] of plots) {
+    if (!former.isConnected && plots.delete(former)) plot.destroy();
+  }
+  const plot = plots.get(element) ?? new Plot(element);
+  plots.set(element, plot);
+  return plot;
+}
+
+/** @param {Chart} chart */
+export function drawChart(chart) {
+  const {prefix = '', windows, series, column, slide, format = inUnit('count'), onSpan} = chart;
+  const starts = windows.map(answer => answer.window.start);
+  const span = /** @type {[number, number]} */ ([starts[0], Math.max(starts[0] + MIN_SLOTS * slide, Number(starts.at(-1)) + slide)]);
+  const steps = windows.map(answer => stepsOf(answer, chart));
+  const colours = coloursOf(series);
+  const placeAt = (/** @type {number} */ time) => starts.findLastIndex(start => start <= time);
+  const showLegend = (/** @type {number} */ place) => drawLegend(chart, colours, place < 0 && chart.resting ? windows.indexOf(chart.resting) : place, steps);
+  const focused = document.activeElement?.id;
+  const area = plotIn(byId(`${prefix}chart`)).draw({starts, length: slide, span, tickText: format,
+    lines: colours.map((colour, line) => ({colour, steps: steps.map(ofWindow => ofWindow[line])})),
+    onHover: time => showLegend(time === undefined ? windows.findIndex(answer => idOf(chart, answer) === document.activeElement?.id) : placeAt(time)),
+    onDrag: onSpan && ((from, to) => onSpan(starts[Math.max(0, placeAt(from))], starts[Math.max(0, placeAt(to))] + slide))});
+  const entry = windows.find(answer => isMarked(chart, answer)) ?? windows.at(-1);
+  showLegend(-1);
+  area.querySelector('.windows')?.remove();
+  area.append(html('div', {class: 'windows', role: 'group', 'aria-label': `${column} by window`, keydown: moveByArrows('ArrowLeft', 'ArrowRight')},
+    windows.map((answer, place) => slot(chart, answer, steps[place], span,
+      {tabindex: answer === entry ? 0 : -1, focus: () => showLegend(place), blur: () => showLegend(-1)}))));
+  if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({preventScroll: true});
+  show(`${prefix}gaps`, windows.some((answer, place) => (answer.unlisted || answer.mayLackRows) && steps[place].includes(undefined))
     && 'A gap is not a zero: the row may lie beyond the first page of that window, or the sites have yet to name it.');
-  showLegend(undefined);
-  show(`${prefix}chart`, svg('svg', {width, height: HEIGHT, role: 'group', 'aria-label': `${column} by window`, keydown: moveByArrow},
-    scale.ticks.map(tick => gridLine(tickText(tick), scale.y(tick), width)),
-    labelled.map(start => svg('text', {x: x(start), y: HEIGHT - 6, 'text-anchor': 'middle'}, slide < 864e5 ? clock(start) : day(start))),
-    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, interaction(answer),
-      points.filter(point => point.answer === answer).map(point => readout(point, series)))),
-    points.map(point => step(point, x(point.answer.window.start) + 1, slotWidth - 2, scale.y))));
 }
 
-function dragging(slide, onSpan) {
-  let anchor;
-  return start => ({
-    ...pressed(() => onSpan(start, start + slide)),
-    mousedown: () => anchor = start,
-    mouseup: () => anchor !== undefined && onSpan(Math.min(anchor, start), Math.max(anchor, start) + slide),
+/** @type {(chart: Chart, answer: Answer) => string} */
+const idOf = ({prefix = ''}, answer) => `${prefix}window-${answer.window.start}`;
+
+/** @type {(chart: Chart, answer: Answer) => boolean} */
+const isMarked = ({marked}, {window}) => Boolean(marked && window.start >= marked.start && window.start < marked.end);
+
+/** @type {(answer: Answer, chart: Chart) => (Step | undefined)[]} one for each series */
+function stepsOf(answer, {series, keyOf, column}) {
+  const rows = new Map(answer.rows.map(row => [keyOf(row), row]));
+  return series.map(key => {
+    const row = rows.get(key);
+    if (!row || !isNumber(row[column])) return undefined;
+    const [low, high] = Object.hasOwn(row._bounds ?? {}, column) ? row._bounds[column] : [row[column], row[column]];
+    return {value: Number(row[column]), low: Number(low ?? -Infinity), high: Number(high ?? Infinity), isSettled: answer.final};
   });
 }
 
-/** Tab reaches one window of a chart, and the arrow keys the others. */
-function moveByArrow({key, target, currentTarget: chart}) {
-  const slots = [...chart.querySelectorAll('.window')];
-  slots[slots.indexOf(target) + {ArrowLeft: -1, ArrowRight: 1}[key]]?.focus();
+/** @type {(chart: Chart, colours: number[], place: number, steps: (Step | undefined)[][]) => void} the values are those of that window, if any */
+function drawLegend(chart, colours, place, steps) {
+  const {prefix = '', series, windows, format, onSeries} = chart;
+  show(`${prefix}series`, series.map((key, line) => {
+    const step = steps[place]?.[line];
+    const choosing = onSeries && {id: `${prefix}series-${line}`, role: 'button', tabindex: 0, title: 'Only this', ...pressed(() => onSeries(key))};
+    return html('span', {...choosing}, html('i', {class: `series-${colours[line]}`}), nameOf(key),
+      place >= 0 && html('b', {}, ` ${step ? amountOf(step, format) : '–'}`));
+  }), place >= 0 && html('span', {}, ` at ${timeOf(chart, windows[place])}`));
 }
 
-const finite = end => Number.isFinite(end) ? end : null;
+/** @type {(chart: Chart, answer: Answer) => string} */
+const timeOf = ({windows}, {window: {start}}) =>
+  `${Number(windows.at(-1)?.window.start) - windows[0].window.start >= DAY_MILLIS ? `${day(start)} ` : ''}${clock(start)}`;
 
-const amountOf = ({value, low, high}, digits = text) => low < high ? range([finite(low), finite(high)]) : digits(value);
+const finite = (/** @type {number} */ end) => Number.isFinite(end) ? end : null;
 
-const readout = (point, series) => `\n${nameOf(series[point.index])}: ${amountOf(point, unrounded)}`;
+/** @type {(step: Step, format?: Format) => string} */
+const amountOf = ({value, low, high}, format) => low < high ? range([finite(low), finite(high)], format) : (format ?? text)(value);
+
+/** @type {(step: Step, format?: Format) => string} with all its digits, and then in its unit */
+function readoutOf(step, format) {
+  const exact = step.low < step.high ? amountOf(step) : unrounded(step.value);
+  return format && amountOf(step, format) !== exact ? `${exact} (${amountOf(step, format)})` : exact;
+}
 
 /** A series is known by the JSON of its group columns' values. */
-const nameOf = key => text([JSON.parse(key)].flat().join(' ')) || 'all records';
+const nameOf = (/** @type {string} */ key) => text([JSON.parse(key)].flat().join(' ')) || 'all records';
 
-function pointsOf(answer, series, keyOf, column) {
-  return answer.rows.flatMap(row => {
-    const index = series.indexOf(keyOf(row));
-    const [low, high] = Object.hasOwn(row._bounds ?? {}, column) ? row._bounds[column] : [row[column], row[column]];
-    return index < 0 || !isNumber(row[column]) ? []
-      : [{answer, index, value: Number(row[column]), low: Number(low ?? -Infinity), high: Number(high ?? Infinity)}];
-  });
-}
-
-/** Round ticks that take in zero and every value. An open end runs to the edge. */
-function scaleOf(values) {
-  const least = Math.min(0, ...values);
-  const span = Math.max(0, ...values) - least || 1;
-  const power = 10 ** Math.floor(Math.log10(span / 5));
-  const stride = [1, 2, 5, 10].map(factor => factor * power).find(each => span / each <= 5) ?? 10 * power;
-  const [from, to] = [Math.floor(least / stride), Math.ceil((least + span) / stride)];
-  const share = number => Math.min(1, Math.max(0, (number / stride - from) / (to - from)));
-  return {
-    ticks: Array.from({length: to - from + 1}, (_, i) => (from + i) * stride),
-    y: number => HEIGHT - BOTTOM - share(number) * (HEIGHT - BOTTOM - TOP),
-  };
-}
-
-const gridLine = (label, y, width) => [
-  svg('line', {class: 'grid', x1: LEFT, x2: width - RIGHT, y1: y, y2: y}),
-  svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, label),
-];
-
-function slot(answer, x, width, isShown, interaction, readouts) {
-  const gaps = gapsOf(answer).map(([reason, names]) => ` · ${reason}: ${names.join(', ')}`);
-  const about = [`${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`.trim(), gaps, answer.isCut && ' · the span has only a part of this step'];
-  const tone = gaps.length > 0 ? 'missing' : stateOf(answer);
-  return [
-    svg('rect', {class: classes('window', tone, isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
-      ...interaction}, svg('title', {}, about, readouts)),
-    svg('rect', {class: `strip ${tone}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
-  ];
-}
-
-function step({answer, index, value, low, high}, x, width, y) {
-  return svg('g', {class: `series-${index}`},
-    low < high && svg('rect', {class: 'band', x, width: Math.max(1, width), y: y(high), height: y(low) - y(high)}),
-    svg('line', {class: classes('value', !answer.final && 'unsettled'), x1: x, x2: x + width, y1: y(value), y2: y(value)}));
+/** @type {(chart: Chart, answer: Answer, steps: (Step | undefined)[], span: [number, number], attributes: object) => HTMLElement} */
+function slot(chart, answer, steps, [first, last], attributes) {
+  const {series, slide, format, onWindow, onSpan} = chart;
+  const {start} = answer.window;
+  const gaps = gapsOf(answer);
+  const about = [`${timeOf(chart, answer)}: ${stateOf(answer)} ${some(answer.missing)}`.trim(),
+    ...[...gaps, ...answer.drained ? [['drained', answer.drained]] : []].map(([reason, names]) => ` · ${reason}: ${some(names)}`),
+    answer.isCut ? ' · the span has only a part of this step' : '',
+    ...steps.map((step, line) => step ? `\n${nameOf(series[line])}: ${readoutOf(step, format)}` : '')].join('');
+  const zoom = () => onSpan?.(start, start + slide);
+  const element = html('div', {id: idOf(chart, answer), role: 'button', title: about, ...attributes,
+    class: classes('window', gaps.length > 0 ? 'missing' : stateOf(answer), isMarked(chart, answer) && 'shown'),
+    ...onWindow && !onSpan ? pressed(() => onWindow(start))
+      : {keydown: pressed(onWindow ? () => onWindow(start) : zoom).keydown, ...onWindow ? {click: () => onWindow(start)} : {dblclick: zoom}}},
+  html('span', {class: 'unseen'}, about));
+  Object.assign(element.style, {left: `${100 * (start - first) / (last - first)}%`, width: `${100 * slide / (last - first)}%`});
+  return element;
 }

@@ -5,9 +5,6 @@ export const byId = id => document.getElementById(id);
 
 export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
 
-export const svg = (tag, attributes, ...children) =>
-  fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
-
 /** An element that has the keyboard's focus passes it on to the one with its id that replaces it. */
 export function show(id, ...children) {
   const focused = document.activeElement?.id;
@@ -15,10 +12,40 @@ export function show(id, ...children) {
   if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({preventScroll: true});
 }
 
-/** @param {'answer' | 'records'} id the card that is to fill the page */
+/**
+ * The card that it takes the place of gets the event `leave`.
+ *
+ * @param {'overview' | 'board' | 'answer' | 'records'} id the card that is to fill the page
+ */
 export function showCard(id) {
-  ['answer', 'records'].forEach(card => byId(card).hidden = card !== id);
+  const wasHidden = byId(id).hidden;
+  for (const card of ['overview', 'board', 'answer', 'records'].filter(other => other !== id && !byId(other).hidden)) {
+    byId(card).hidden = true;
+    byId(card).dispatchEvent(new Event('leave'));
+  }
+  byId(id).hidden = false;
+  byId('main').dataset.card = id;
+  ['overview', 'board'].forEach(card => byId(`to-${card}`).ariaCurrent = String(card === id));
+  if (navigator.userActivation?.isActive) byId('link-trouble').hidden = true;
+  if (id === 'overview') scrollTo(0, 0);
+  else reveal(byId(id), wasHidden);
 }
+
+/** Scrolls to an element that begins off the screen or at its foot, as on a phone, and lets the keyboard go on from there. */
+export function reveal(/** @type {HTMLElement} */ element, takesFocus = true) {
+  const {top} = element.getBoundingClientRect();
+  if (top < 0 || top > innerHeight * 2 / 3) element.scrollIntoView();
+  element.tabIndex = -1;
+  if (takesFocus) element.focus({preventScroll: true});
+}
+
+/** A listener for a list of which Tab reaches one element, and those two keys the others. */
+export const moveByArrows = (/** @type {string} */ back, /** @type {string} */ forward) => (/** @type {any} */ event) => {
+  const neighbour = {[back]: event.target.previousElementSibling, [forward]: event.target.nextElementSibling}[event.key];
+  if (!neighbour) return;
+  event.preventDefault();
+  neighbour.focus();
+};
 
 /** Listeners for an element that is redrawn often. A redraw between press and release would swallow a click. */
 export const pressed = action => ({

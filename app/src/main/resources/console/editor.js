@@ -1,6 +1,6 @@
 // The SQL editor. The hub checks the text as it is typed, and says where it is wrong or what it would cost.
 
-import {call, queryPath} from './api.js';
+import {call, queryPath, untilAnswered} from './api.js';
 import {byId, html, show} from './dom.js';
 import {bringBackDraft, replaceDraft, restoreDraft} from './draft.js';
 import {bytes, counted} from './format.js';
@@ -10,6 +10,7 @@ const CHECK_AFTER_MILLIS = 250;
 const SEALED_MILLIS = 10_000;
 const SLICE_MILLIS = 5_000;
 const NAMES_SHOWN = 3;
+const NO_SITE = 'No site matches its conditions on site or region, so it would count nothing. Is a name misspelt?';
 /** A slash or a percent sign would break the URL before the hub could say what is wrong. */
 const NAME = /^[A-Za-z0-9][\w.-]{0,62}$/;
 
@@ -27,8 +28,11 @@ const text = () => byId('sql').value;
 let checking;
 /** The reply of any check but the newest is dropped. */
 let newestCheck;
+/** An edit gives up a query that the hub has yet to confirm. */
+let adding;
 
-export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
+export function openEditor({table, dimensions, measures}, {hubTime, onAdded, onLookBack}) {
+  const columns = [...Object.keys(dimensions), ...measures];
   const fitting = examples(table).filter(([, needs]) => needs.every(column => columns.includes(column)));
   show('examples', fitting.map(([name]) => html('option', {}, name)));
   byId('examples').onchange = () => {
@@ -46,13 +50,20 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   byId('editor').onsubmit = event => {
     event.preventDefault();
     if (!NAME.test(byId('name').value)) return showError(new Error('A name is 1 to 63 letters, digits, “_”, “.” or “-”, and begins with a letter or a digit.'));
-    press('add', async sql => onAdded(await call('PUT', queryPath(byId('name').value), {sql, window: byId('window').value, live: byId('live').value,
+    press('add', async sql => onAdded(await add(byId('name').value, {sql, window: byId('window').value, live: byId('live').value,
       ...byId('since').value && {since: byId('since').valueAsNumber}})));
   };
+  byId('editor').addEventListener('input', () => adding?.abort());
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
     onLookBack({sql, to}, await call('POST', '/v1/explain', {sql, to}));
   });
+}
+
+/** An addition that has timed out may still take effect, and only asking again tells. */
+function add(/** @type {string} */ name, /** @type {object} */ definition) {
+  adding = new AbortController();
+  return untilAnswered(() => call('PUT', queryPath(name), definition), trouble => showError(new Error(`Not confirmed yet, so it is sent again: ${trouble.message}`)), adding.signal);
 }
 
 /**
@@ -79,6 +90,7 @@ async function check() {
   if (sql !== text() || mine !== newestCheck) return;
   if (isOnlyOnce) show('verdict', html('span', {class: 'quiet'}, `It can be tried once, but not added as a standing query: ${verdict.message}`));
   else if (verdict instanceof Error) showError(verdict);
+  else if (verdict.at_sites.length > 0 && verdict.sites.length === 0) show('verdict', html('span', {class: 'warning'}, NO_SITE));
   else show('verdict', html('span', {class: 'quiet'}, cost(verdict)), (verdict.warnings ?? []).map(warning => html('span', {class: 'warning'}, ` ${warning}`)));
 }
 

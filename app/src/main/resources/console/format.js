@@ -6,7 +6,7 @@ const digits = roundingMode => new Intl.NumberFormat('en', {
 const allDigits = new Intl.NumberFormat('en', {maximumSignificantDigits: 21});
 const [nearest, down, up] = ['halfEven', 'floor', 'ceil'].map(digits);
 
-export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;
+const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;
 
 export const isNumber = cell => typeof cell === 'number' || typeof cell === 'bigint';
 
@@ -27,35 +27,49 @@ export function value(cell, rounding = nearest) {
 
 export const unrounded = cell => value(cell, allDigits);
 
-/** Rounded outwards, so that what is shown still holds. */
-export const range = ([low, high]) =>
-  `${low === null ? '−∞' : value(low, down)} to ${high === null ? '∞' : value(high, up)}`;
+/** @type {(ends: any[], format?: Format) => string} rounded outwards, so that what is shown still holds */
+export const range = ([low, high], format = (end, mode) => value(end, mode === 'floor' ? down : up)) =>
+  `${low === null ? '−∞' : format(low, 'floor')} to ${high === null ? '∞' : format(high, 'ceil')}`;
 
 export const bytes = count =>
   count < 1e3 ? `${count} B` : count < 1e6 ? `${compact(Math.round(count / 100) / 10)} kB` : `${(count / 1e6).toFixed(1)} MB`;
 
-/** @type {[suffix: RegExp, symbol: string, factor: number][]} */
-const UNITS = [[/(^|_)bytes$/, 'B', 1], [/_ns$/, 's', 1e-9], [/_us$/, 's', 1e-6], [/_ms$/, 's', 1e-3], [/_seconds$/, 's', 1]];
+/** @typedef {(amount: number, mode?: 'floor' | 'ceil') => string} Format it rounds to the nearest, or in that direction */
+
+/** @type {Record<string, number>} in each unit of time */
+const SECONDS = {ns: 1e-9, us: 1e-6, ms: 1e-3, seconds: 1};
 const PREFIXES = ['n', 'µ', 'm', '', 'k', 'M', 'G', 'T', 'P'];
 
+/** A schema declares no units, so a measure has the one that its name ends in, if any. */
+export const unitOf = (/** @type {string} */ measure) => /(?:^|_)(bytes)$|_(ns|us|ms|seconds)$/.exec(measure)?.findLast(Boolean) ?? 'count';
+
+/** @type {(amount: number, mode?: 'floor' | 'ceil') => string} whole numbers below a million keep all their digits */
+const short = (amount, mode) => amount.toLocaleString('en', {maximumSignificantDigits: 4, roundingMode: mode,
+  ...Math.abs(amount) < 1e6 ? {maximumFractionDigits: 0, roundingPriority: 'morePrecision'} : {notation: 'compact'}});
+
 /**
- * A schema declares no units, so a measure has the one that its name ends in, if any.
- *
- * @param {string} measure
- * @returns {(amount: number) => string} such as 1.5 GB or 250 ms
+ * @param {string} unit `count`, `share`, `bytes`, or one of time
+ * @param {string} suffix
+ * @returns {Format} such as 1.5 GB, 250 ms or 0.3%
  */
-export function withUnitOf(measure) {
-  const [, symbol, factor] = UNITS.find(([suffix]) => suffix.test(measure)) ?? [];
-  return !factor ? compact : amount => {
-    const thousands = amount === 0 ? 0 : Math.floor(Math.log10(Math.abs(amount * factor)) / 3 + 1e-9);
-    const power = symbol === 's' ? Math.max(-3, Math.min(0, thousands)) : Math.max(0, Math.min(5, thousands));
-    return `${compact(amount * factor / 1e3 ** power)} ${PREFIXES[power + 3]}${symbol}`;
-  };
-}
+export const inUnit = (unit, suffix = '') => (cell, mode) => {
+  const amount = Number(cell) * (SECONDS[unit] ?? 1);
+  if (unit === 'count') return short(amount, mode) + suffix;
+  // 99.9998% must not pass for all.
+  if (unit === 'share') return `${short(100 * amount, mode ?? (amount > 0.9999 && amount < 1 ? 'floor' : undefined))}%${suffix}`;
+  const thousands = amount === 0 ? 0 : Math.floor(Math.log10(Math.abs(amount)) / 3 + 1e-9);
+  const power = unit === 'bytes' ? Math.max(0, Math.min(5, thousands)) : Math.max(-3, Math.min(0, thousands));
+  return `${short(amount / 1e3 ** power, mode)} ${PREFIXES[power + 3]}${unit === 'bytes' ? 'B' : 's'}${suffix}`;
+};
+
+export const costOf = (/** @type {any} */ query) => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
+
+export const pairs = (/** @type {Record<string, string>} */ texts) => Object.entries(texts).map(([name, text]) => `${name}=${value(text)}`).join('  ');
 
 export function duration(millis) {
   const seconds = Math.round(millis / 1e3);
-  return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+  return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min`
+    : seconds < 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
 }
 
 export const millisOf = text => parseInt(text) * {ms: 1, s: 1e3, m: 6e4, h: 36e5}[text.replace(/\d/g, '')];

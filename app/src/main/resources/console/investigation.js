@@ -1,9 +1,11 @@
 // What an operator has chosen in the view of the records, and the SQL that asks for it. Nothing here touches the page.
 
+import {plain, unitOf} from './format.js';
+
 /** @typedef {string | number | null} Value */
 /** @typedef {{column: string, value: Value, excludes?: boolean} | {sql: string}} Filter */
 /** @typedef {{table: string, dimensions: Record<string, 'text' | 'integer'>, measures: string[]}} Schema as `/v1/status` gives it */
-/** @typedef {{name: string, label: string, sql: string, measure?: string}} Metric it has the unit of its `measure` */
+/** @typedef {{name: string, label: string, sql: string, unit: string, addsUp?: boolean}} Metric */
 
 /**
  * @typedef {object} Investigation
@@ -19,6 +21,8 @@
  */
 
 export const SLICE_MILLIS = 5_000;
+/** A span ends this long ago, since healthy sites have sealed that much. */
+export const SEALED_MILLIS = 5_000;
 export const LISTED = 100;
 export const CHARTED = 5;
 
@@ -43,9 +47,25 @@ export function conditionOf(filter) {
 /**
  * No record has two values in one column, so a new value takes the place of all that was chosen for its column.
  *
- * @type {(filters: Filter[], column: string, value: Value) => Filter[]}
+ * @type {(filters: Filter[], added: Filter) => Filter[]}
  */
-export const withOnly = (filters, column, value) => [...filters.filter(other => 'sql' in other || other.column !== column), {column, value}];
+export const withFilter = (filters, added) =>
+  [...filters.filter(other => 'sql' in added || 'sql' in other || other.column !== added.column || (added.excludes && other.value !== added.value)), added];
+
+export const filterText = (/** @type {Filter} */ filter) => 'sql' in filter ? filter.sql : `${filter.column} ${filter.excludes ? '≠' : '='} ${plain(filter.value)}`;
+
+/** @type {(schema: Schema, column: string, text: string) => Value} */
+export const typedValue = (schema, column, text) => schema.dimensions[column] === 'integer' && /^\s*-?\d{1,15}\s*$/.test(text) ? Number(text) : text.trim();
+
+/**
+ * A token with a condition gets no columns in the status, so they are taken from `/v1/schema`.
+ *
+ * @param {{table: string, dimensions: {name: string, type: 'text' | 'integer', levels?: {name: string}[]}[], measures: (string | {name: string})[]}} declared
+ * @returns {Schema}
+ */
+export const schemaOf = ({table, dimensions, measures}) => ({table, measures: measures.map(measure => typeof measure === 'string' ? measure : measure.name),
+  dimensions: Object.fromEntries([...dimensions.flatMap(({name, type, levels = []}) => [[name, type], ...levels.map(level => [level.name, type])]),
+    ['site', 'text'], ['region', 'text']])});
 
 /** A condition on time, or a use of the clock, which the last minute may not stand in for. */
 const LIMITS_TIME = /\b(where|on|having|qualify|when|count_?if)\b((?!\b(group|order)\s+by\b)[^])*\b(event_)?ts\b|\b(now|today)\s*\(|current_(date|time)|localtime/i;
@@ -59,15 +79,15 @@ export const hasFailures = (/** @type {Schema} */ schema) => schema.dimensions.s
  * @returns {Metric[]}
  */
 export const metricsOf = schema => [
-  {name: 'records', label: 'Records', sql: 'count(*)'},
+  {name: 'records', label: 'Records', sql: 'count(*)', unit: 'count', addsUp: true},
   ...hasFailures(schema) ? [
-    {name: 'failures', label: 'Failures (status 500 and up)', sql: `count(*) FILTER (WHERE ${FAILING})`},
-    {name: 'failure_share', label: 'Share of failures', sql: `count(*) FILTER (WHERE ${FAILING}) / count(*)`},
+    {name: 'failures', label: 'Failures (status 500 and up)', sql: `count(*) FILTER (WHERE ${FAILING})`, unit: 'count', addsUp: true},
+    {name: 'failure_share', label: 'Share of failures', sql: `count(*) FILTER (WHERE ${FAILING}) / count(*)`, unit: 'share'},
   ] : [],
   ...schema.measures.flatMap(measure => [
-    {name: `total_${measure}`, label: `Total ${measure}`, sql: `sum(${named(measure)})`, measure},
-    {name: `mean_${measure}`, label: `Mean ${measure}`, sql: `avg(${named(measure)})`, measure},
-    {name: `p99_${measure}`, label: `99th percentile of ${measure}`, sql: `percentile_disc(0.99) WITHIN GROUP (ORDER BY ${named(measure)})`, measure},
+    {name: `total_${measure}`, label: `Total ${measure}`, sql: `sum(${named(measure)})`, unit: unitOf(measure), addsUp: true},
+    {name: `mean_${measure}`, label: `Mean ${measure}`, sql: `avg(${named(measure)})`, unit: unitOf(measure)},
+    {name: `p99_${measure}`, label: `99th percentile of ${measure}`, sql: `percentile_disc(0.99) WITHIN GROUP (ORDER BY ${named(measure)})`, unit: unitOf(measure)},
   ]),
 ];
 
@@ -76,7 +96,8 @@ export const metricsOf = schema => [
  *
  * @param {{from: number, to: number}} span
  */
-export const stepMillis = ({from, to}) => 1e3 * (STEP_SECONDS.find(seconds => (to - from) / seconds < (MOST_STEPS + 1) * 1e3) ?? 86400);
+export const stepMillis = ({from, to}, mostSteps = MOST_STEPS) =>
+  1e3 * (STEP_SECONDS.find(seconds => (to - from) / seconds < (mostSteps + 1) * 1e3) ?? 86400 * Math.ceil((to - from) / 864e5 / 400));
 
 /**
  * The span begins with a whole step, which old totals can answer. It ends with the newest records, even if that cuts its last step.
@@ -91,12 +112,22 @@ export function spanBefore(to, millis) {
 }
 
 /**
- * @param {Investigation} chosen
+ * Three times as long, around the same time or up to the newest records.
+ *
+ * @type {(span: {from: number, to: number}, now: number) => {from: number, to: number}}
+ */
+export const widened = ({from, to}, now) => spanBefore(Math.max(to, Math.min(now - SEALED_MILLIS, 2 * to - from)), 3 * (to - from));
+
+/** @type {(chosen: Investigation) => Filter[]} */
+export const filtersOf = ({where, filters}) => [...where ? [{sql: where}] : [], ...filters];
+
+/**
+ * @param {Filter[]} filters
  * @param {Schema} schema
  * @param {string[]} more further conditions
  */
-function recordsOf({where, filters}, schema, ...more) {
-  const conditions = [...where ? [`(${where})`] : [], ...filters.map(conditionOf), ...more];
+export function recordsOf(filters, schema, ...more) {
+  const conditions = [...filters.map(conditionOf), ...more];
   return `FROM ${named(schema.table)}${conditions.length > 0 ? `\nWHERE ${conditions.join(' AND ')}` : ''}`;
 }
 
@@ -106,7 +137,9 @@ export const metricOf = (chosen, schema) => metricsOf(schema).find(metric => met
 /** @type {(chosen: Investigation, schema: Schema) => string} */
 export function breakdownSql(chosen, schema) {
   const {name, sql} = metricOf(chosen, schema);
-  return `SELECT ${named(chosen.by)}, ${sql} AS ${named(name)}\n${recordsOf(chosen, schema)}\nGROUP BY 1\nORDER BY 2 DESC\nLIMIT ${LISTED}`;
+  // A share says little without the number of records that it rests on.
+  const count = name === 'failure_share' ? ', count(*) AS records' : '';
+  return `SELECT ${named(chosen.by)}, ${sql} AS ${named(name)}${count}\n${recordsOf(filtersOf(chosen), schema)}\nGROUP BY 1\nORDER BY 2 DESC\nLIMIT ${LISTED}`;
 }
 
 /**
@@ -118,11 +151,11 @@ export function chartSql(chosen, schema, groups) {
   const {name, sql} = metricOf(chosen, schema);
   const isCharted = `(${groups.map(value => conditionOf({column: chosen.by, value})).join(' OR ')})`;
   const step = `time_bucket(INTERVAL ${stepMillis(chosen) / 1e3} SECOND, ts)`;
-  return `SELECT ${step} AS _step, ${named(chosen.by)}, ${sql} AS ${named(name)}\n${recordsOf(chosen, schema, isCharted)}\nGROUP BY 1, 2`;
+  return `SELECT ${step} AS _step, ${named(chosen.by)}, ${sql} AS ${named(name)}\n${recordsOf(filtersOf(chosen), schema, isCharted)}\nGROUP BY 1, 2`;
 }
 
 /** @type {(chosen: Investigation, schema: Schema) => string} */
 export function linesSql(chosen, schema) {
   const condition = typeof chosen.lines === 'number' ? [`(${chosen.counted[chosen.lines]})`] : chosen.lines === 'failing' ? [FAILING] : [];
-  return `SELECT *\n${recordsOf(chosen, schema, ...condition)}\nORDER BY ts DESC\nLIMIT ${LISTED}`;
+  return `SELECT *\n${recordsOf(filtersOf(chosen), schema, ...condition)}\nORDER BY ts DESC\nLIMIT ${LISTED}`;
 }

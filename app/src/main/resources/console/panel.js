@@ -3,15 +3,11 @@
 import {call, pause} from './api.js';
 import {html, show} from './dom.js';
 import {bytes, counted} from './format.js';
+import {ask} from './questions.js';
 import {coverage} from './table.js';
 
-/** @typedef {{sql: string, from: number, to: number}} Question */
-/**
- * @typedef {{columns: string[], rows: Record<string, any>[], sites: Record<string, object>, missing: string[],
- *   missing_because?: Record<string, string>, written_off?: string[], exact: boolean, final: boolean}} Answer
- */
+/** @import {Answer, Question} from './questions.js' */
 
-const TIMEOUT = '20s';
 /** A hub's meters move in steps of 5 s. */
 const METERED_AFTER_MILLIS = 5_500;
 
@@ -20,7 +16,7 @@ export class Panel {
    * The newest request. The reply to an older one is dropped. Its `key` is its question as JSON, for as long as asking that again
    * could bring nothing new: while it is under way, and once its answer is final.
    *
-   * @type {{key?: string, answer?: Promise<Answer | undefined>} | undefined}
+   * @type {{key?: string, ending: AbortController, answer?: Promise<Answer | undefined>} | undefined}
    */
   #request;
 
@@ -34,6 +30,7 @@ export class Panel {
   }
 
   clear() {
+    this.#request?.ending.abort();
     this.#request = undefined;
     ['', '-state', '-sql', '-cost'].forEach(part => show(this.id + part));
   }
@@ -42,14 +39,14 @@ export class Panel {
    * The result is undefined if the question has failed, or another has replaced it.
    *
    * @param {Question} question
-   * @param {Answer} [basis] the answer whose rows the question was made from
+   * @param {{basis?: Answer, seconds?: number, onPart?: (answer: Answer) => void}} options `basis` is the answer whose rows the question was made from
    */
-  async ask(question, basis) {
+  async ask(question, {basis, ...asking} = {}) {
     const key = JSON.stringify(question);
     if (key !== this.#request?.key) {
       this.clear();
-      this.#request = {key};
-      this.#request.answer = this.#fetch(question);
+      this.#request = {key, ending: new AbortController()};
+      this.#request.answer = this.#fetch(question, this.#request.ending.signal, asking);
     }
     const mine = this.#request;
     const own = await mine.answer;
@@ -62,15 +59,20 @@ export class Panel {
 
   /**
    * @param {Question} question
+   * @param {AbortSignal} signal
+   * @param {{seconds?: number, onPart?: (answer: Answer) => void}} asking
    * @returns {Promise<Answer | undefined>}
    */
-  async #fetch(question) {
+  async #fetch(question, signal, {seconds, onPart}) {
     const mine = this.#request;
     const showIfWanted = (/** @type {string} */ part, /** @type {any[]} */ ...children) => mine === this.#request && show(this.id + part, children);
     showIfWanted('-sql', question.sql);
     showIfWanted('-state', html('span', {class: 'quiet'}, 'Asking the sites…'));
     try {
-      const answer = await call('POST', '/v1/sql?limit=1000', {...question, timeout: TIMEOUT});
+      const answer = await ask(question, {signal, seconds, onPart: onPart && (part => {
+        showIfWanted('-state', coverage(part));
+        onPart(part);
+      })});
       showIfWanted('-cost', 'Measuring its cost…');
       describeCost(question).then(words => showIfWanted('-cost', words));
       return answer;

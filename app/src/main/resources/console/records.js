@@ -1,20 +1,24 @@
 // The view in which an incident is traced without SQL: a chart, a breakdown by any dimension, and the log lines behind them.
 
 import {writeInvestigation} from './address.js';
+import {openBoard} from './board.js';
+import {panelOf} from './boardsql.js';
 import {drawChart} from './chart.js';
-import {byId, html, show, showCard} from './dom.js';
+import {coloursOf} from './colours.js';
+import {byId, classes, html, show, showCard} from './dom.js';
 import {editSql} from './editor.js';
-import {duration, moment, plain, value, withUnitOf} from './format.js';
-import {CHARTED, LISTED, SLICE_MILLIS, breakdownSql, chartSql, hasFailures, linesSql, metricOf, metricsOf, spanBefore, stepMillis, withOnly} from './investigation.js';
+import {duration, inUnit, plain, value} from './format.js';
+import {CHARTED, SEALED_MILLIS, SLICE_MILLIS, breakdownSql, chartSql, filterText, filtersOf, hasFailures, linesSql, metricOf, metricsOf, spanBefore,
+  stepMillis, typedValue, widened, withFilter} from './investigation.js';
 import {Panel} from './panel.js';
-import {isWhole, table} from './table.js';
+import {LINES_SECONDS, splitIntoSteps} from './questions.js';
+import {extentOf, linesTable, table} from './table.js';
 import {recordsBehind} from './trace.js';
 
-/** @import {Filter, Investigation, Schema, Value} from './investigation.js' */
-/** @import {Answer} from './panel.js' */
+/** @import {BoardPanel} from './boardsql.js' */
+/** @import {Investigation, Schema, Value} from './investigation.js' */
+/** @import {Answer} from './questions.js' */
 
-/** A span ends this long ago, since healthy sites have sealed that much. */
-const SEALED_MILLIS = 5_000;
 const FIRST_MILLIS = 5 * 60_000;
 
 const [chart, breakdown, lines] = ['trend-chart', 'breakdown', 'lines'].map(id => new Panel(id, () => choose({})));
@@ -45,9 +49,6 @@ export function investigateAnswer(plan, narrowing, time) {
   investigate({...recordsBehind(plan, schema, narrowing), ...span});
 }
 
-/** @type {(column: string, text: string) => Value} */
-const valueOf = (column, text) => schema.dimensions[column] === 'integer' ? Number(text) : text;
-
 /** @param {Partial<Investigation>} choices */
 export function investigate(choices) {
   // Any other first breakdown could send a flood's keys over the links before anybody has asked for them.
@@ -73,8 +74,7 @@ function drawControls() {
   const chip = (/** @type {string} */ text, /** @type {Partial<Investigation>} */ without) =>
     html('button', {class: 'chip', title: 'Remove this filter', click: () => choose(without)}, `${value(text)} ✕`);
   show('filters', chosen.where && chip(chosen.where, {where: ''}), chosen.filters.map(filter =>
-    chip('sql' in filter ? filter.sql : `${filter.column} ${filter.excludes ? '≠' : '='} ${plain(filter.value)}`,
-      {filters: chosen.filters.filter(other => other !== filter)})));
+    chip(filterText(filter), {filters: chosen.filters.filter(other => other !== filter)})));
   show('unfiltered', chosen.unfiltered.length > 0 && `These may be more records than the answer had. No filter stands for ${value(chosen.unfiltered.join(', or for '))}.`);
   show('metric', metricsOf(schema).map(({name, label}) => html('option', {value: name}, label)));
   byId('metric').value = metricOf(chosen, schema).name;
@@ -100,33 +100,28 @@ async function loadGroups(mine) {
   byId('trend').hidden = false;
   show('trend-series');
   show('trend-title', `${metricOf(mine, schema).label} in each ${duration(stepMillis(mine))}, by ${by}`, groups.rows.length > CHARTED && `: the ${CHARTED} largest`);
-  const steps = await chart.ask({sql: chartSql(mine, schema, leaders), from, to}, groups);
+  const steps = await chart.ask({sql: chartSql(mine, schema, leaders), from, to}, {basis: groups});
   if (steps && mine === chosen) drawSteps(steps, leaders);
 }
 
 /** @param {Answer} answer */
 function drawBreakdown(answer) {
   const {columns, rows} = answer;
+  const {name, unit} = metricOf(chosen, schema);
+  const colours = coloursOf(rows.slice(0, CHARTED).map(row => keyOf(row[chosen.by])));
   const filter = (/** @type {Value} */ cell, /** @type {boolean} */ excludes) => html('button',
     {class: excludes ? 'without' : 'only', click: () => choose({filters: [...chosen.filters, {column: chosen.by, value: cell, ...excludes && {excludes}}]})},
     excludes ? 'Leave out' : 'Only this');
   show('breakdown', rows.length > 0 && table(columns, rows, column => column === chosen.by, {
     firstRank: 1,
-    rowAttributes: row => ({class: `${row._maybe ? 'maybe' : ''} series-${rows.indexOf(row)}`}),
+    formats: unit === 'count' ? {} : {[name]: inUnit(unit)},
+    rowAttributes: (row, place) => ({class: classes(row._maybe && 'maybe', place < CHARTED && `series-${colours[place]}`)}),
     actions: row => [filter(row[chosen.by], false), filter(row[chosen.by], true)],
   }), extentOf(answer, 'record', 'largest'));
 }
 
-/**
- * Only a whole answer shows that nothing matches, or that nothing else does.
- *
- * @type {(answer: Answer, noun: string, rank: string) => Element}
- */
-function extentOf(answer, noun, rank) {
-  const count = answer.rows.length;
-  return isWhole(answer) ? html('p', {class: 'quiet'}, count === 0 ? `No ${noun} matches.` : count >= LISTED && `These are the ${LISTED} ${rank}.`)
-    : html('p', {class: 'warning'}, count === 0 && `No ${noun} has come. `, `This answer is incomplete, so other ${noun}s may match.`);
-}
+/** @type {(cell: Value) => string} */
+const keyOf = cell => JSON.stringify([plain(cell)]);
 
 /**
  * @param {Answer} answer
@@ -134,29 +129,22 @@ function extentOf(answer, noun, rank) {
  */
 function drawSteps(answer, leaders) {
   const slide = stepMillis(chosen);
-  const first = Math.floor(chosen.from / slide) * slide;
-  const windows = Array.from({length: Math.ceil((chosen.to - first) / slide)}, (_, place) => {
-    const start = first + place * slide;
-    const rows = answer.rows.filter(row => row._step === start);
-    // A step that the span cuts is drawn as unsettled, since it lacks records.
-    const isCut = start < chosen.from || start + slide > chosen.to;
-    return {...answer, rows, row_count: rows.length, window: {start, end: start + slide}, isCut, final: answer.final && !isCut};
-  });
-  const keyOf = (/** @type {Record<string, Value>} */ row) => JSON.stringify([plain(row[chosen.by])]);
-  const {name, measure = ''} = metricOf(chosen, schema);
-  drawChart({prefix: 'trend-', windows, slide, keyOf, series: leaders.map(cell => keyOf({[chosen.by]: cell})), column: name,
-    tickText: withUnitOf(measure), onSpan: (/** @type {number} */ from, /** @type {number} */ to) => choose({from, to})});
+  const {name, unit} = metricOf(chosen, schema);
+  drawChart({prefix: 'trend-', windows: splitIntoSteps(answer, '_step', slide), slide, keyOf: row => keyOf(row[chosen.by]), series: leaders.map(keyOf),
+    column: name, format: inUnit(unit), onSpan: (from, to) => choose({from, to})});
 }
 
 /** @param {Investigation} mine */
 async function loadLines(mine) {
   if (mine.lines === '') return lines.clear();
-  const answer = await lines.ask({sql: linesSql(mine, schema), from: mine.from, to: mine.to});
-  if (!answer) return;
-  const columns = ['ts', ...answer.columns.filter(column => column !== 'ts' && column !== 'event_ts')];
-  const rows = answer.rows.map(row => ({...row, ts: moment(row.ts)}));
-  show('lines', table(columns, rows, column => !schema.measures.includes(column), {}),
-    extentOf(answer, 'line', 'newest'));
+  const draw = (/** @type {Answer | undefined} */ answer) => answer && show('lines', linesTable(answer, schema.measures));
+  draw(await lines.ask({sql: linesSql(mine, schema), from: mine.from, to: mine.to}, {seconds: LINES_SECONDS, onPart: draw}));
+}
+
+function openAsBoard() {
+  const metric = metricOf(chosen, schema);
+  const panels = /** @type {BoardPanel[]} */ (['chart', 'top'].map(kind => panelOf(kind, metric, chosen.by)));
+  openBoard({name: '', edited: {title: `${metric.label} by ${chosen.by}`, from: chosen.from, to: chosen.to, filters: filtersOf(chosen), panels}});
 }
 
 /** It is undefined while a time is half typed. */
@@ -168,25 +156,22 @@ function typedSpan() {
 
 const toggleLines = (/** @type {Investigation['lines']} */ which) => choose({lines: chosen.lines === which ? '' : which});
 
-function zoomOut() {
-  const length = chosen.to - chosen.from;
-  choose(spanBefore(Math.max(chosen.to, Math.min(hubTime() - SEALED_MILLIS, chosen.to + length)), 3 * length));
-}
-
 byId('span').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
   choose({});
 };
 byId('typed-filter').onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
-  choose({filters: withOnly(chosen.filters, chosen.by, valueOf(chosen.by, byId('filter-value').value.trim()))});
+  choose({filters: withFilter(chosen.filters, {column: chosen.by, value: typedValue(schema, chosen.by, byId('filter-value').value)})});
   byId('filter-value').value = '';
 };
 byId('latest').onchange = () => {
   choose(latest(60_000 * Number(byId('latest').value)));
   byId('latest').value = '';
 };
-byId('zoom-out').onclick = zoomOut;
+byId('zoom-out').onclick = () => choose(widened(chosen, hubTime()));
+byId('as-board').onclick = openAsBoard;
+byId('records').addEventListener('leave', () => [chart, breakdown, lines].forEach(panel => panel.clear()));
 byId('metric').onchange = () => choose({metric: byId('metric').value});
 byId('lines-all').onclick = () => toggleLines('all');
 byId('lines-failing').onclick = () => toggleLines('failing');

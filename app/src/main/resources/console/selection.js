@@ -20,8 +20,11 @@
  * @property {Record<string, string>} group_expressions
  */
 
+/** @type {(plan: Plan | undefined, column: string) => string} */
+export const typeOf = (plan, column) => plan?.column_types[plan.columns.indexOf(column)] ?? '';
+
 /** @type {(plan: Plan | undefined, column: string) => boolean} */
-export const isTime = (plan, column) => /^(DATE|TIMESTAMP[\w ]*)$/.test(plan?.column_types[plan.columns.indexOf(column)] ?? '');
+export const isTime = (plan, column) => /^(DATE|TIMESTAMP[\w ]*)$/.test(typeOf(plan, column));
 
 export const PAGE_ROWS = 1_000;
 

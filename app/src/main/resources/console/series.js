@@ -1,5 +1,6 @@
-// Which rows a chart shows until the operator chooses some. Nothing here touches the page, or depends on how charts are drawn.
+// Which rows a chart shows until the operator chooses some, and in which unit. Nothing here touches the page, or depends on how charts are drawn.
 
+import {unitOf} from './format.js';
 import {largestFirst} from './table.js';
 
 export const SERIES = 5;
@@ -22,11 +23,13 @@ export function leadingKeys(windows, keyOf, column) {
 }
 
 /**
- * A key's place decides its colour, so those that were charted before keep theirs.
+ * A column has a unit if its name ends in one, or if it is a sum, mean, extreme or percentile of one measure and nothing else.
  *
- * @type {(keys: string[], before: string[]) => string[]}
+ * @type {(sql: string, column: string) => string}
  */
-export function inFormerPlaces(keys, before) {
-  const added = keys.filter(key => !before.includes(key));
-  return [...before.flatMap(key => keys.includes(key) ? key : added.shift() ?? []), ...added];
+export function unitOfColumn(sql, column) {
+  const aggregate = /(?:\bselect|,)\s*(?:(?:sum|avg|min|max|median|quantile_\w+)\(\s*"?(\w+)"?\s*(?:,\s*[\d.]+\s*)?\)|percentile_\w+\([\d.\s]+\)\s*within\s+group\s*\(\s*order\s+by\s+"?(\w+)"?\s*\))\s+as\s+"?(\w+)/gi;
+  // Above a subquery, a name may stand for anything.
+  const found = sql.match(/\bselect\b/gi)?.length === 1 ? [...sql.matchAll(aggregate)].find(each => each[3] === column) : undefined;
+  return unitOf(found?.[1] ?? found?.[2] ?? (column.includes('_') ? column : ''));
 }

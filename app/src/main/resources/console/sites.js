@@ -8,7 +8,8 @@ const FAULTS = ['squeeze', 'flood', 'cut'];
 const FEW = 12;
 const TILES_SHOWN = 60;
 /** Each state's colour, with the worst state first. */
-const TONES = {refused: 'missing', missing: 'missing', 'silent producers': 'missing', degraded: 'degraded', ok: 'ok', retired: 'retired', drained: 'retired'};
+const TONES = {refused: 'missing', missing: 'missing', 'silent producers': 'missing', behind: 'degraded', degraded: 'degraded', drained: 'retired', ok: 'ok',
+  retired: 'retired'};
 const tiles = new Map();
 
 export async function showSites(sites) {
@@ -29,7 +30,7 @@ function drawTiles(sites) {
   const matching = sites.filter(site => [site.site, site.region, wordFor(site)].join(' ').toLowerCase().includes(wanted));
   const rank = site => sites.length > FEW ? Object.keys(TONES).indexOf(stateOf(site)) : 0;
   tiles.forEach(tile => tile.hidden = true);
-  matching.toSorted((a, b) => rank(a) - rank(b)).slice(0, TILES_SHOWN).forEach(drawTile);
+  matching.toSorted((a, b) => rank(a) - rank(b) || (sites.length > FEW ? (a.owed_since ?? Infinity) - (b.owed_since ?? Infinity) : 0)).slice(0, TILES_SHOWN).forEach(drawTile);
   show('more-sites', matching.length > TILES_SHOWN && `${counted(matching.length - TILES_SHOWN, 'more site')}; type to find one.`);
 }
 
@@ -47,18 +48,21 @@ function drawSummary(sites) {
   };
   const inService = sites.filter(site => stateOf(site) !== 'retired');
   const total = sites.reduce((sum, site) => sum + site.bytes_per_minute, 0);
+  const inTrouble = sites.filter(site => TONES[stateOf(site)] === 'missing').length;
+  show('trouble-count', inTrouble > 0 && `${counted(inTrouble, 'site')} in trouble`);
   // One costly question makes sound sites send less detail for it, so that is no verdict on their health.
   show('sites-summary', `${inService.filter(site => site.reachable).length} of ${inService.length} reporting · ${bytes(total)} a minute in all`,
-    named('refused'), named('missing'), named('silent producers'), named('degraded', 'less detail for the costliest queries'));
+    named('refused'), named('missing'), named('silent producers'), named('behind'), named('drained'),
+    named('degraded', 'less detail for the costliest queries'));
 }
 
 function stateOf(site) {
   if (site.drained_until && !site.refused) return 'drained';
   if (!site.reachable) return site.retired ? 'retired' : site.refused ? 'refused' : 'missing';
-  return site.silent_producers > 0 ? 'silent producers' : site.degraded_by.length > 0 ? 'degraded' : 'ok';
+  return site.silent_producers > 0 ? 'silent producers' : site.degraded_by.length > 0 ? 'degraded' : site.windows_owed > 0 ? 'behind' : 'ok';
 }
 
-const wordFor = site => stateOf(site) === 'degraded' ? degradations(site.degraded_by) : stateOf(site);
+export const wordFor = site => stateOf(site) === 'degraded' ? degradations(site.degraded_by) : stateOf(site);
 
 function facts(site) {
   const word = wordFor(site);

@@ -1,14 +1,24 @@
 // Turns a query, and the alert or search that narrows its rows, into filters on the records. Nothing here touches the page.
 
-import {plain} from './format.js';
+import {millisOf, plain} from './format.js';
 import {literal, named} from './investigation.js';
-import {isTime} from './selection.js';
+import {isTime, typeOf} from './selection.js';
 
 /** @import {Filter, Investigation, Schema} from './investigation.js' */
 /** @import {Plan} from './selection.js' */
 
 /** How an alert's label ends if its value was cut for its length. */
-export const DIGEST = /…[0-9a-f]{16}$/;
+const DIGEST = /…[0-9a-f]{16}$/;
+
+/** A text by which the hub finds an alert's row: its longest group value. */
+export const searchFor = (/** @type {Record<string, string>} */ group) =>
+  Object.values(group).map(text => text.replace(DIGEST, '')).toSorted((a, b) => b.length - a.length).at(0);
+
+/** @type {(query: {window: string, slide: string}, time: number) => {start: number, end: number}} the window that ends next after that time */
+export function windowAt(query, time) {
+  const end = Math.ceil(time / millisOf(query.slide)) * millisOf(query.slide);
+  return {start: end - millisOf(query.window), end};
+}
 
 /**
  * Whatever cannot become a filter is named in `unfiltered`, since the records on show are then more than those behind the rows.
@@ -16,7 +26,7 @@ export const DIGEST = /…[0-9a-f]{16}$/;
  * @param {Plan} plan
  * @param {Schema} schema
  * @param {{group?: Record<string, string>, search: string, rows: Record<string, any>[]}} narrowing an alert's labels, or a search and its rows
- * @returns {Partial<Investigation>}
+ * @returns {Pick<Investigation, 'where' | 'counted' | 'filters' | 'unfiltered'>}
  */
 export function recordsBehind(plan, schema, {group, search, rows}) {
   /** @type {[string, Filter | undefined][]} */
@@ -39,9 +49,6 @@ export const isRowOfAlert = (row, plan, labels) => plan.group_columns.every(name
 /** @type {(plan: Plan, name: string) => string | undefined} */
 const sqlOf = ({dimensions, group_expressions: expressions}, name) =>
   Object.hasOwn(dimensions, name) ? named(dimensions[name]) : Object.hasOwn(expressions, name) ? expressions[name] : undefined;
-
-/** @type {(plan: Plan, name: string) => string} */
-const typeOf = (plan, name) => plan.column_types[plan.columns.indexOf(name)];
 
 /** @type {(plan: Plan, schema: Schema, name: string, text: string | undefined) => Filter | undefined} */
 function labelFilter(plan, schema, name, text) {

@@ -2,14 +2,12 @@ package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,12 +21,9 @@ import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 import skycube.app.queries.QuerySettings;
 import skycube.app.topology.ConfigValueReader;
-import skycube.app.topology.YamlFile;
 
 /** Brings the standing queries in line with a folder of definitions. It compares them with one list, and asks the hub only about those that differ. */
 record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun) {
-    private static final String SUFFIX = ".yaml";
-
     private static final Pattern SOURCE = Pattern.compile("(?i)\\banswers\"?\\s*\\.\\s*(\"[^\"]+\"|\\w+)");
 
     /** Requests that are under way together share their rounds to the sites. */
@@ -59,7 +54,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
      */
     int apply(Path folder, boolean replace, boolean prune) {
         System.setProperty("http.maxConnections", Integer.toString(MOST_AT_ONCE));
-        SortedMap<String, File> files = read(folder);
+        SortedMap<String, File> files = DefinitionFolder.read(folder, "query", QueryFolderSync::readFile);
         var listed = new TreeMap<String, JsonNode>();
         // A file counts as unchanged only if a quorum has its query.
         hubs.get("/v1/queries?confirmed=" + !isDryRun)
@@ -146,7 +141,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         if (wanted.since().orElse(Long.MAX_VALUE) < query.get("from").asLong() && replace) {
             throw new CommandFailure(
                     CommandFailure.REFUSED,
-                    query.get("name").asText() + SUFFIX + ": " + QuerySettings.NO_EARLIER_WINDOWS);
+                    query.get("name").asText() + DefinitionFolder.SUFFIX + ": " + QuerySettings.NO_EARLIER_WINDOWS);
         }
         wanted.since().stream()
                 .filter(since -> since >= query.get("from").asLong())
@@ -178,7 +173,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         } catch (CommandFailure e) {
             throw new CommandFailure(
                     e.exitCode(),
-                    "%s%s: %s was not %s: %s".formatted(step.name, SUFFIX, step.name, textOf(step), e.getMessage()));
+                    "%s%s: %s was not %s: %s".formatted(step.name, DefinitionFolder.SUFFIX, step.name, textOf(step), e.getMessage()));
         }
     }
 
@@ -204,31 +199,8 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         }
     }
 
-    private static SortedMap<String, File> read(Path folder) {
-        String[] misnamed = folder.toFile().list((_, file) -> file.matches("(?i).*\\.ya?ml") && !file.endsWith(SUFFIX));
-        if (misnamed != null && misnamed.length > 0) {
-            throw new CommandFailure(
-                    misnamed[0] + " would be passed over, and its query pruned; end its name with " + SUFFIX);
-        }
-        String[] files =
-                Objects.requireNonNullElse(folder.toFile().list((_, file) -> file.endsWith(SUFFIX)), new String[0]);
-        if (files.length == 0) {
-            throw new CommandFailure(folder + " holds no " + SUFFIX + " files");
-        }
-        var definitions = new TreeMap<String, File>();
-        for (String file : files) {
-            try {
-                String name = ConfigValueReader.checkName(file.substring(0, file.length() - SUFFIX.length()));
-                definitions.put(name, readFile(folder.resolve(file)));
-            } catch (IOException | IllegalArgumentException e) {
-                throw new CommandFailure(file + ": " + e.getMessage());
-            }
-        }
-        return definitions;
-    }
-
-    private static File readFile(Path file) throws IOException {
-        ConfigValueReader document = YamlFile.read(file).allowing(QuerySettings.KEYS);
+    private static File readFile(ConfigValueReader document) {
+        document.allowing(QuerySettings.KEYS);
         // To the API a null means no rule, which is not what somebody who wrote the key has in mind.
         document.get("alert")
                 .require(!document.value().path("alert").isNull(), "is empty; write {} for a rule without settings");
@@ -240,8 +212,6 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
     }
 
     private void report(Step step) {
-        terminal.print(
-                Json.object().put("name", step.name).put("outcome", textOf(step)),
-                _ -> "%-9s %s".formatted(textOf(step), step.name));
+        terminal.printOutcome(step.name, textOf(step));
     }
 }

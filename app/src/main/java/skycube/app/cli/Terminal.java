@@ -16,6 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import skycube.app.CommandFailure;
+import skycube.app.http.Json;
 
 /** A command's output, as a mixin: results for people or as JSON, and remarks apart from them on standard error. */
 final class Terminal {
@@ -82,6 +83,11 @@ final class Terminal {
     void print(JsonNode result, Function<JsonNode, String> forPeople) {
         out().println(json ? result.toString() : forPeople.apply(result));
         requireReader();
+    }
+
+    /** Says what has become of the query or board of that name. */
+    void printOutcome(String name, String outcome) {
+        print(Json.object().put("name", name).put("outcome", outcome), _ -> "%-9s %s".formatted(outcome, name));
     }
 
     /** The table says how many rows it lacks. A script that takes the JSON's rows might not look, so it gets a remark. */

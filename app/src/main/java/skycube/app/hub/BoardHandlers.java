@@ -15,22 +15,35 @@ import skycube.hub.model.LookupChangeResult;
 import skycube.hub.model.LookupUpload;
 
 /** Putting, reading and deleting the console's boards. A token with a condition sees only its own; only its owner changes one. */
-record BoardHandlers(HubCaller hubCaller) {
+record BoardHandlers(HubCaller hubCaller, OuterSqlComponents sql) {
     private static final int MAX_BYTES = 64 << 10;
     private static final long CONFIRM_MILLIS = 10_000;
 
     /** A board that this hub lacks may just have been put at the other. */
     private static final long CATCH_UP_MILLIS = 2_000;
 
-    void put(HttpCall call) throws IOException {
+    void put(HttpCall call) throws IOException, InterruptedException {
         BoardName board = named(call);
         byte[] document = call.body(MAX_BYTES);
-        if (!HttpCall.parseJson(document).isObject()) {
-            throw new Problem(400, "a board is a JSON object");
-        }
+        checked(call, document);
         boolean hadBoard = change(call, board, document);
         // Another request may have deleted it since.
         call.reply(hadBoard ? 200 : 201, json(find(board).orElseThrow(() -> unknown(board))));
+    }
+
+    /** Replies with the board as the console reads it, and stores nothing. */
+    void check(HttpCall call) throws IOException, InterruptedException {
+        call.reply(200, checked(call, call.body(MAX_BYTES)));
+    }
+
+    private ObjectNode checked(HttpCall call, byte[] document) throws IOException, InterruptedException {
+        hubCaller.awaitServing();
+        ObjectNode board =
+                BoardChecker.check(HttpCall.parseJson(document), hubCaller.hub().schema(), sql.oneTime(call.scope()));
+        if (Json.MAPPER.writeValueAsBytes(board).length > MAX_BYTES) {
+            throw new Problem(413, "with its defaults filled in, a board may have " + MAX_BYTES + " bytes");
+        }
+        return board;
     }
 
     void get(HttpCall call) throws IOException {

@@ -23,6 +23,12 @@ final class ConsoleFileHandler {
             "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' http://127.0.0.1:*; img-src data:;"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
+    /** Where the chart library's jar has its files. The version is that in pom.xml. */
+    private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+    private static final Map<String, String> LIBRARY_FILES =
+            Map.of("/console/uPlot.js", UPLOT + "uPlot.esm.js", "/console/uPlot.css", UPLOT + "uPlot.min.css");
+
     private ConsoleFileHandler() {}
 
     static void addTo(Routes routes) {
@@ -44,7 +50,8 @@ final class ConsoleFileHandler {
     private static void serve(HttpCall call, String folder, String file) throws IOException {
         String type =
                 file.matches("\\w{1,60}\\.\\w{1,9}") ? TYPES.get(file.substring(file.lastIndexOf('.') + 1)) : null;
-        try (InputStream content = type == null ? null : ConsoleFileHandler.class.getResourceAsStream(folder + file)) {
+        String resource = LIBRARY_FILES.getOrDefault(folder + file, folder + file);
+        try (InputStream content = type == null ? null : ConsoleFileHandler.class.getResourceAsStream(resource)) {
             if (content == null) {
                 throw new Problem(404, "the console has no such file");
             }

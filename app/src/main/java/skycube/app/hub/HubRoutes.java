@@ -47,7 +47,7 @@ final class HubRoutes {
                     HubMetrics.report(hubCaller, statusCache, metrics);
                 });
         addQueries(routes, sql, statusCache);
-        addBoards(routes, new BoardHandlers(hubCaller));
+        addBoards(routes, new BoardHandlers(hubCaller, sql));
         addAnswers(routes, answers, streams);
         addAlerts(routes, hubCaller, alerts);
         addFleet(
@@ -62,7 +62,7 @@ final class HubRoutes {
         HubCaller hubCaller = sql.hubCaller();
         var queries = new QueryHandlers(hubCaller, statusCache, sql.standing(), sql.quotas());
         var lookups = new LookupHandlers(hubCaller, sql.lookups(), LatestLookupRenewer.start(hubCaller, queries));
-        routes.add("GET", "/v1/queries", SCOPED, queries::list, "confirmed")
+        routes.add("GET", "/v1/queries", SCOPED, queries::list, "confirmed", "search", "state", "sort", "limit")
                 .add("PUT", "/v1/queries/{name}", SCOPED, queries::put, "replace", "dry_run")
                 .add("GET", "/v1/queries/{name}", SCOPED, queries::get, "id")
                 .add("DELETE", "/v1/queries/{name}", SCOPED, queries::delete, "id")
@@ -81,6 +81,7 @@ final class HubRoutes {
 
     private static void addBoards(Routes routes, BoardHandlers boards) {
         routes.add("GET", "/v1/boards", SCOPED, boards::list)
+                .add("POST", "/v1/check-board", SCOPED_QUESTION, boards::check)
                 .add("PUT", "/v1/boards/{name}", SCOPED, boards::put, "owner")
                 .add("GET", "/v1/boards/{name}", SCOPED, boards::get, "owner")
                 .add("DELETE", "/v1/boards/{name}", SCOPED, boards::delete, "owner");

@@ -153,10 +153,14 @@ record QueryHandlers(
         if (isTrue(call, "confirmed") && !hubCaller.await(Hub::confirmQueries)) {
             throw new Problem(503, UNCONFIRMED);
         }
-        ObjectNode reply = Json.object();
-        ArrayNode queries = reply.putArray("queries");
+        QueryListing listing = QueryListing.of(call);
         ReaderScope scope = call.scope();
-        listed().filter(query -> scope.includes(query.definition())).forEach(query -> queries.add(json(query)));
+        List<StandingQuery> matching = listing.among(
+                listed().filter(query -> scope.includes(query.definition())),
+                query -> suspensionOf(query).isPresent());
+        ObjectNode reply = Json.object().put("matching", matching.size());
+        ArrayNode queries = reply.putArray("queries");
+        matching.stream().limit(listing.limit()).forEach(query -> queries.add(json(query)));
         call.reply(200, reply);
     }
 
@@ -284,8 +288,12 @@ record QueryHandlers(
                 && hubCaller.hub().lookups().hasOutdated(query);
     }
 
+    private Optional<QuerySuspension> suspensionOf(StandingQuery query) {
+        return query.suspension().or(() -> standing.suspensionOf(query.definition()));
+    }
+
     private ObjectNode json(StandingQuery query) {
-        Optional<QuerySuspension> suspension = query.suspension().or(() -> standing.suspensionOf(query.definition()));
+        Optional<QuerySuspension> suspension = suspensionOf(query);
         QueryDefinition definition = query.definition();
         QueryHistory history = hubCaller.hub().historyOf(definition);
         QueryDefinition first = history.periods().isEmpty() ? definition : history.first();

@@ -96,7 +96,9 @@ final class SiteJson {
                 .put("link_bytes_per_second", site.linkRate())
                 .put("backlog_bytes", site.backlogBytes())
                 .put("windows_owed", site.windowsOwed())
-.put("owed_since", site.owedSince().isPresent() ? site.owedSince().getAsLong() : null)
+                .put(
+                        "owed_since",
+                        site.owedSince().isPresent() ? site.owedSince().getAsLong() : null)
                 .put("silent_producers", site.silentProducers())
                 .put("ms_to_final", known(site.millisToFinal()))
                 .putPOJO("degraded_by", AnswerPages.words(site.degradedBy()));

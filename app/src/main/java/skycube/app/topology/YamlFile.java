@@ -1,6 +1,7 @@
 package skycube.app.topology;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,15 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.snakeyaml.engine.v2.api.ConstructNode;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.Tag;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /**
- * Reads a file that holds one YAML 1.2 document, with its aliases resolved. Every value but null stays the text that
+ * Reads or writes a file that holds one YAML 1.2 document, with its aliases resolved. Every value but null stays the text that
  * was typed, so {@code 010} and {@code 1.10} are not taken for numbers. A {@link ConfigValueReader} later decides what
  * each means.
  */
@@ -37,6 +41,16 @@ public final class YamlFile {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private YamlFile() {}
+
+    /** Characters that a terminal would act on are escaped. */
+    public static String textOf(JsonNode document) {
+        DumpSettings settings = DumpSettings.builder()
+                .setSchema(new CoreSchema())
+                .setDefaultFlowStyle(FlowStyle.BLOCK)
+                .setSplitLines(false)
+                .build();
+        return new Dump(settings).dumpToString(new ObjectMapper().convertValue(document, Object.class));
+    }
 
     /** @throws IllegalArgumentException with the line, if the file is malformed, repeats a key or has a second document */
     public static ConfigValueReader read(Path file) throws IOException {

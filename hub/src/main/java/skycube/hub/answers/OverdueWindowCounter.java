@@ -41,7 +41,8 @@ final class OverdueWindowCounter {
         countOpen(ended);
         plans.forEach(plan -> plan.backlogs().forEach(backlog -> countParked(plan, backlog.parked())));
         countBySites.forEach((sites, count) -> sites.stream().forEach(site -> counts.merge(site, count, Long::sum)));
-        oldestEndBySites.forEach((sites, end) -> sites.stream().forEach(site -> oldestEnds.merge(site, end, Math::min)));
+        oldestEndBySites.forEach(
+                (sites, end) -> sites.stream().forEach(site -> oldestEnds.merge(site, end, Math::min)));
         unsentBySites.forEach((sites, byView) -> {
             var shared = new BacklogForecast.Unsent(
                     byView.values().stream().mapToLong(Long::longValue).sum(), byView);

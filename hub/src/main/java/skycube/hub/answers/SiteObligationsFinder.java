@@ -109,7 +109,7 @@ final class SiteObligationsFinder {
                 all.stream().filter(pending -> pending.merge().groups() > 0).toList();
         return site -> new BacklogForecast.Debt(
                 owed.count(numbers.of(site)),
- owed.oldestEnd(numbers.of(site)),
+                owed.oldestEnd(numbers.of(site)),
                 owed.unsent(numbers.of(site)),
                 largeFinals.millisToMerge(
                         toMerge.stream().filter(pending -> pending.sharedPlan().restsOn(site, pending.window()))));

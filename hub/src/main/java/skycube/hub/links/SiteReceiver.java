@@ -235,7 +235,7 @@ public final class SiteReceiver {
                 traffic.degradedBy(now),
                 backlogBytes,
                 debt.windows(),
- debt.oldestEnd(),
+                debt.oldestEnd(),
                 progress().silentProducers(),
                 isSpeaking(now) ? traffic.backlog().millis(debt, backlogBytes, now) : -1,
                 keeping,

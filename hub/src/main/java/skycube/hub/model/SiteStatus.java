@@ -40,7 +40,7 @@ public record SiteStatus(
         Set<Answer.Degradation> degradedBy,
         long backlogBytes,
         int windowsOwed,
- OptionalLong owedSince,
+        OptionalLong owedSince,
         int silentProducers,
         long millisToFinal,
         RetentionHold keeping,

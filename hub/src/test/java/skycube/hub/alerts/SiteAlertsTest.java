@@ -106,7 +106,7 @@ class SiteAlertsTest {
                 Set.of(),
                 0,
                 0,
-OptionalLong.empty(),
+                OptionalLong.empty(),
                 silentProducers,
                 0,
                 new RetentionHold(0, List.of(), false),

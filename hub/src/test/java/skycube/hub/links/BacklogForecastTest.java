@@ -33,7 +33,7 @@ class BacklogForecastTest {
 
     private long bytesFor(Map<Long, Long> windowsByView) {
         int windows = windowsByView.values().stream().mapToInt(Long::intValue).sum();
-        return backlog.bytes(
-                new BacklogForecast.Debt(windows, OptionalLong.empty(), List.of(new BacklogForecast.Unsent(windows, windowsByView)), 0));
+        return backlog.bytes(new BacklogForecast.Debt(
+                windows, OptionalLong.empty(), List.of(new BacklogForecast.Unsent(windows, windowsByView)), 0));
     }
 }

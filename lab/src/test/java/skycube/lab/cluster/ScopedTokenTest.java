@@ -165,18 +165,19 @@ class ScopedTokenTest {
     }
 
     private void checkBoards(NodeHttpClient shop, NodeHttpClient onlyReads, NodeHttpClient admin) throws Exception {
-        assertThat(admin.put("/v1/boards/main", Map.of()).status()).isEqualTo(201);
+        var board = Map.of("panels", List.of(Map.of("value", "count(*)")));
+        assertThat(admin.put("/v1/boards/main", board).status()).isEqualTo(201);
         String owner = admin.read("/v1/boards").at("/boards/0/owner").asText();
         String theirs = "/v1/boards/main?owner=" + owner;
 
-        assertThat(shop.put("/v1/boards/main", Map.of()).status()).isEqualTo(201);
+        assertThat(shop.put("/v1/boards/main", board).status()).isEqualTo(201);
         assertThat(shop.read("/v1/boards").findValuesAsText("owner"))
                 .singleElement()
                 .isNotEqualTo(owner);
         assertThat(shop.get(theirs).status()).isEqualTo(404);
-        assertThat(shop.put(theirs, Map.of()).status()).isEqualTo(404);
+        assertThat(shop.put(theirs, board).status()).isEqualTo(404);
         assertThat(onlyReads.get(theirs).status()).isEqualTo(200);
-        assertThat(onlyReads.put(theirs, Map.of()).status()).isEqualTo(403);
+        assertThat(onlyReads.put(theirs, board).status()).isEqualTo(403);
         assertThat(admin.put(theirs, Map.of("title", "x".repeat(70_000))).status())
                 .isEqualTo(413);
         assertThat(admin.read("/v1/lookups").get("lookups")).hasSize(1);

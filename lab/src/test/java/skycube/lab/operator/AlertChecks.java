@@ -194,7 +194,7 @@ abstract class AlertChecks {
                 .doesNotContain("onerror");
         browser.await("#alerts td", "the_domain=" + Stage.MARKUP);
         browser.await("#alerts-trouble", "does not take");
-        browser.press("#alerts tr:has([title*='the_domain=']) button");
+        browser.press("#alerts tr:has([title*='the_domain=']) .to-rule");
         browser.await("#rest", "1 row with");
         browser.picture("alert");
         traceToLogLines(browser);
@@ -211,7 +211,7 @@ abstract class AlertChecks {
                 document.getElementById('span').requestSubmit();""");
         browser.press("#by-site");
         browser.await("#breakdown td", "s1");
-        browser.await("#trend-chart .value", "");
+        browser.awaitPaintedLine("trend-chart");
         browser.press("#breakdown tr:has([title=s1]) .only");
         browser.press("#lines-failing");
         browser.await("#lines td", "599");

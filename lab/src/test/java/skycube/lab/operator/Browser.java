@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementClickInterceptedException;
 import org.openqa.selenium.Keys;
@@ -17,11 +19,19 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
+import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.lab.intake.Program;
 
 /** Chromium without a screen, and without a way to any host but this one. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
+    /**
+     * One series as the chart library was given it, with an entry for each step that has one.
+     *
+     * @param isPainted whether the canvas has its colour
+     */
+    record Line(String colour, List<Double> solid, List<Double> dashed, List<Double> bandLows, boolean isPainted) {}
+
     static Browser open(String url) throws IOException, InterruptedException {
         Path root = Program.unpack("chromium", "chromium-common", "chromium-driver", "fonts-dejavu-core");
         Path fonts = Files.writeString(
@@ -51,9 +61,42 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
     /** The text of each element that matches, all read at one moment. */
     List<String> texts(String selector) {
-        var found = (List<?>) driver.executeScript(
-                "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector);
-        return found.stream().map(String::valueOf).toList();
+        return stringsOf(driver.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector));
+    }
+
+    private static List<String> stringsOf(@Nullable Object list) {
+        return ((List<?>) Objects.requireNonNull(list))
+                .stream().map(String::valueOf).toList();
+    }
+
+    /** The tooltip of each element that matches. */
+    List<String> titles(String selector) {
+        return stringsOf(driver.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].map(e => e.title)", selector));
+    }
+
+    /** The series of the chart in that element. */
+    List<Line> lines(String id) throws IOException {
+        Object json = driver.executeAsyncScript("""
+                const [id, done] = arguments;
+                import('./chart.js').then(({plotIn}) => {
+                    const {chart} = plotIn(document.getElementById(id));
+                    if (!chart) return done('[]');
+                    const {width, height} = chart.ctx.canvas;
+                    const pixels = new Uint32Array(chart.ctx.getImageData(0, 0, width, height).data.buffer);
+                    const steps = series => chart.data[series].filter(amount => amount !== null).filter((_, point) => point % 2 === 0);
+                    done(JSON.stringify(chart.bands.map((_, line) => {
+                        const colour = chart.series[4 * line + 1].stroke();
+                        const opaque = parseInt('ff' + colour.match(/\\w\\w/g).reverse().join(''), 16);
+                        return {colour, solid: steps(4 * line + 1), dashed: steps(4 * line + 2), bandLows: steps(4 * line + 4), isPainted: pixels.includes(opaque)};
+                    })));
+                });""", id);
+        return List.of(NodeHttpClient.JSON.readValue(String.valueOf(json), Line[].class));
+    }
+
+    void awaitPaintedLine(String id) throws IOException, InterruptedException {
+        Wait.until("a line in " + id, Stage.PATIENCE, () -> lines(id).stream().anyMatch(Line::isPainted));
     }
 
     void await(String selector, String text) throws IOException, InterruptedException {
@@ -119,6 +162,32 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                     .then(reply => url.startsWith(path) ? reply.json().then(body => %s) : reply);""".formatted(response), path);
     }
 
+    /**
+     * Notes each one-time question from now on, and keeps the replies of some from the page until {@link #releaseQuestions}.
+     *
+     * @param test JavaScript that chooses them by their {@code question}
+     */
+    void holdQuestions(String test) {
+        driver.executeScript("""
+                window.realFetch ??= fetch.bind(window);
+                window.questions = [];
+                const released = new Promise(release => window.release = release);
+                window.fetch = (url, options) => {
+                    const question = url.startsWith('/v1/sql') && JSON.parse(options.body);
+                    if (question) questions.push(question.sql);
+                    return realFetch(url, options).then(reply => question && (%s) ? released.then(() => reply) : reply);
+                };""".formatted(test));
+    }
+
+    void releaseQuestions() {
+        driver.executeScript("release()");
+    }
+
+    /** Their SQL. */
+    List<String> questions() {
+        return stringsOf(driver.executeScript("return questions"));
+    }
+
     void restoreReplies() {
         driver.executeScript("window.fetch = realFetch");
     }
@@ -134,6 +203,12 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     long timeIn(String id) {
         return ((Number) driver.executeScript("return document.getElementById(arguments[0]).valueAsNumber", id))
                 .longValue();
+    }
+
+    boolean isInSight(String id) {
+        return Boolean.TRUE.equals(driver.executeScript(
+                "const {top} = document.getElementById(arguments[0]).getBoundingClientRect(); return top > -1 && top < innerHeight",
+                id));
     }
 
     int top(String id) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 import skycube.lab.client.Wait;
 
@@ -61,6 +62,41 @@ abstract class ConsoleAnswerChecks {
                     () -> browser.texts("#chart .window.final").stream()
                             .anyMatch(text -> text.contains("__proto__") && text.contains("plain.example")));
             browser.picture("searched");
+        }
+    }
+
+    @Test
+    void aQuestionByTimeIsChartedCanBeAskedAgainAndSaysIfNoSiteMatches() throws Exception {
+        Wait.until(stage.settled + 5 * Stage.WINDOW_MILLIS);
+        try (Browser browser = asking("SELECT count(*) AS n FROM requests WHERE site = 'frs'")) {
+            browser.await("#state .missing", "no site matches");
+            browser.await("#verdict .warning", "No site matches");
+            browser.alterReplies("/v1/sql", "Response.json({...body, final: false, missing: ['s1']})");
+            browser.type(
+                    "sql",
+                    "SELECT time_bucket(INTERVAL 5 SECOND, ts) AS t, site, max(latency_us) AS worst FROM requests WHERE ts >= now() - INTERVAL 1 MINUTE GROUP BY ALL");
+            browser.press("#look-back");
+            browser.await("#chart .window.missing", "s0: 40 (40 µs)");
+            browser.restoreReplies();
+
+            browser.press("#retry");
+
+            browser.await("#chart .window.final", "s0: 40 (40 µs)");
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void theKeyboardReachesEveryRowAndChartsIt() throws Exception {
+        try (Browser browser = stage.console(Stage.QUERY + "&window=" + stage.settled)) {
+            browser.await("#row-1[aria-selected=true]", "");
+            browser.driver().executeScript("document.getElementById('sort-3').focus()");
+
+            new Actions(browser.driver())
+                    .sendKeys(Keys.TAB, Keys.ARROW_DOWN, Keys.ENTER)
+                    .perform();
+
+            browser.await("#row-1[aria-selected=false]:focus", "");
         }
     }
 

@@ -3,6 +3,7 @@ package skycube.lab.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
@@ -20,7 +21,7 @@ abstract class ConsoleChecks {
             browser.await("#rows td", Stage.SCRIPT);
             browser.await("#rows td", "/\\u001b[2J\\u202e,\"\\u000aevent: deleted");
             browser.await("#chart .window.final", "final");
-            browser.await("#chart .value", "");
+            browser.awaitPaintedLine("chart");
             browser.await(".site.ok", "s1");
 
             assertThat(browser.texts("main img, main script")).isEmpty();
@@ -66,15 +67,46 @@ abstract class ConsoleChecks {
             browser.await("#rows tr", "s11,000");
             assertThat(browser.texts("#verdict .error")).isEmpty();
 
+            browser.driver().executeScript("""
+                    const state = document.getElementById('state');
+                    new MutationObserver(() => window.wasStale ||= state.textContent.includes('stale')).observe(state, {childList: true});""");
             browser.click("#remove");
             browser.driver().switchTo().alert().accept();
             browser.await("#state", "removed");
+            assertThat(browser.driver().executeScript("return window.wasStale")).isEqualTo(false);
             assertThat(browser.texts("#rows td")).isEmpty();
             browser.driver().navigate().refresh();
             browser.await("#answer-about", "no query of that name");
             browser.driver().navigate().back();
             browser.await("#answer-name", Stage.QUERY);
             assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void anAdditionThatWasNotConfirmedIsSentAgainAndAReplacementIsShown() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.await("#verdict", "new view at 2 sites");
+            browser.alterReplies(
+                    "/v1/queries/doubtful", "Response.json({status: 503, detail: 'no quorum'}, {status: 503})");
+            browser.type("name", "doubtful");
+            browser.press("#add");
+            browser.await("#verdict .error", "no quorum");
+
+            browser.restoreReplies();
+
+            browser.await("#answer-name", "doubtful");
+            browser.await("#verdict .quiet", "Shares the view of doubtful");
+            browser.await("#queries button", "doubtful");
+            assertThat(browser.texts("#queries button"))
+                    .filteredOn(text -> text.startsWith("doubtful"))
+                    .hasSize(1);
+
+            var replacement = Map.of("sql", "SELECT count(*) AS replaced FROM requests", "window", "1m");
+            assertThat(stage.hub("east").put("/v1/queries/doubtful?replace=true", replacement).isOk()).isTrue();
+            browser.await("#answer-sql", "AS replaced");
+        } finally {
+            assertThat(stage.run("query", "rm", "doubtful").exitCode()).isZero();
         }
     }
 
@@ -89,15 +121,17 @@ abstract class ConsoleChecks {
                         at(15000, [{d: 'a', n: 7, _maybe: true, _bounds: {n: [0.123456, null]}}],
                             {unlisted: {n: [1, 4]}, rollups: [{parent: arguments[0], n: 9007199254740993n}]})];
                     const view = {windows, series: ['["a"]'], keys: ['d'], keyOf: row => JSON.stringify([row.d]), column: 'n', slide: 5000};
-                    document.querySelector('main').hidden = document.getElementById('history').hidden = false;
+                    document.querySelectorAll('main, #answer, #history').forEach(part => part.hidden = false);
                     Promise.all([import('./chart.js'), import('./table.js')]).then(([chart, table]) => {
                         chart.drawChart(view);
                         table.drawAnswer(windows[2], view);
                     }).then(arguments[1], arguments[1]);
                     """, Stage.MARKUP);
 
-            assertThat(browser.texts("#chart .value")).hasSize(2);
-            assertThat(browser.texts("#chart .band")).hasSize(1);
+            Browser.Line line = browser.lines("chart").getFirst();
+            assertThat(line.solid()).containsExactly(0.0);
+            assertThat(line.dashed()).containsExactly(7.0);
+            assertThat(line.bandLows()).containsExactly(0.123456);
             assertThat(browser.texts("#chart .window.missing")).containsExactly("00:00:05: missing s1");
             assertThat(browser.texts("#rows tr.maybe .bounded")).containsExactly("0.12345 to ∞");
             assertThat(browser.texts("#largest")).containsExactly(Stage.MARKUP);
@@ -189,7 +223,7 @@ abstract class ConsoleChecks {
             browser.click("#metric option[value=mean_latency_us]");
             browser.type("filter-value", "plain.example\n");
             browser.await("#trend-chart-sql", "'plain.example' AND");
-            browser.await("#trend-chart text", "40 µs");
+            browser.await("#trend-chart .window", "40 (40 µs)");
             browser.await("#breakdown-cost", "on all links");
             assertThat(browser.texts("#breakdown td:first-child")).containsExactly("plain.example");
             assertThat(browser.texts("#breakdown-cost").getFirst()).containsPattern("2 sites.* took [1-9]");
@@ -197,7 +231,7 @@ abstract class ConsoleChecks {
             browser.drag("#trend-chart :nth-last-child(3 of .window)", "#trend-chart :nth-last-child(1 of .window)");
             awaitSteps(browser, 3);
             browser.driver().executeScript("document.querySelector('#trend-chart [tabindex=\"0\"]').focus()");
-            browser.await("#trend-series", "plain.example 40 at ");
+            browser.await("#trend-series", "plain.example 40 µs at ");
             browser.picture("zoomed");
             new Actions(browser.driver()).sendKeys(Keys.ARROW_LEFT, Keys.ENTER).perform();
             Wait.until(

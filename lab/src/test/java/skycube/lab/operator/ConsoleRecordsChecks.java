@@ -31,6 +31,21 @@ abstract class ConsoleRecordsChecks {
     }
 
     @Test
+    void aShareComesWithItsCountsAndTheRecordsOpenAsABoard() throws Exception {
+        try (Browser browser = allRecords()) {
+            browser.click("#latest [value='10']");
+            browser.click("#metric [value=failure_share]");
+            browser.await("#breakdown tr", "sitefailure_sharerecords");
+            long from = browser.timeIn("from");
+
+            browser.press("#as-board");
+
+            browser.await("#panel-1 tr", "s00%");
+            assertThat(browser.timeIn("board-from")).isEqualTo(from);
+        }
+    }
+
+    @Test
     void aTypedSpanOutlastsAnotherChoiceAndLeavingOutAValueKeepsTheNulls() throws Exception {
         try (Browser browser = allRecords()) {
             long from = browser.timeIn("from") - 60_000;
@@ -115,7 +130,7 @@ abstract class ConsoleRecordsChecks {
         stage.run("query", "add", "computed", sql, "--window=5s", "--refresh=1s", "--alert", "--json")
                 .json();
         try (Browser browser = stage.console(Stage.QUERY)) {
-            browser.press("#alerts tr:has([title='d=PLAIN.EXAMPLE']) button");
+            browser.press("#alerts tr:has([title='d=PLAIN.EXAMPLE']) .to-rule");
             for (int round = 0; round < 2; round++) {
                 browser.await("#rest", "1 row with");
                 browser.press("#trace");

@@ -2,6 +2,7 @@ package skycube.lab.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,8 @@ import skycube.lab.client.Wait;
 
 /** The console keeps to the time that an alert or a link is about, and a chart keeps its past. */
 abstract class ConsoleTimeChecks {
+    private static final long DAY_MILLIS = 86_400_000;
+
     private final Stage stage = OperatorTest.stage();
 
     @ParameterizedTest
@@ -34,7 +37,7 @@ abstract class ConsoleTimeChecks {
             long now = System.currentTimeMillis();
             stage.save(Stage.line(now, domain, "/gone", 404) + Stage.line(now, domain, "/broken", 500));
             long savedAt = System.currentTimeMillis();
-            browser.press("#alerts tr:has([title='domain=%s']) button".formatted(domain));
+            browser.press("#alerts tr:has([title='domain=%s']) .to-rule".formatted(domain));
             browser.await("#answer-name", "lost");
 
             browser.press("#trace");
@@ -103,12 +106,63 @@ abstract class ConsoleTimeChecks {
             browser.driver().executeScript("send(5000, [...'abcdef'], [])");
             browser.await("#window-5000", "");
             List<String> legend = browser.texts("#series span");
+            List<String> colours =
+                    browser.lines("chart").stream().map(Browser.Line::colour).toList();
 
             browser.driver().executeScript("send(10000, [...'cbdef'], ['s1']); send(15000, [...'dcbef'], ['s1'])");
 
             browser.await("#window-15000", "");
             assertThat(browser.texts("#series span")).isEqualTo(legend).startsWith("a /");
-            assertThat(browser.texts("#chart .series-0 .value")).hasSize(1);
+            Browser.Line first = browser.lines("chart").getFirst();
+            assertThat(first.solid()).containsExactly(9.0);
+            assertThat(first.dashed()).isEmpty();
+            assertThat(browser.lines("chart")).extracting(Browser.Line::colour).isEqualTo(colours);
+        }
+    }
+
+    @Test
+    void aChartReachesBackAMonthAndAStepOfSeveralWindowsHasTheirMean() throws Exception {
+        String sql = "SELECT count(*) AS n FROM requests WHERE site = 's0'";
+        stage.run("query", "add", "daily", sql, "--window=24h", "--since=-40d", "--json")
+                .json();
+        try (Browser browser = stage.console("daily")) {
+            long monthAgo = (System.currentTimeMillis() / DAY_MILLIS - 30) * DAY_MILLIS;
+            Wait.until(
+                    "the oldest finals",
+                    Stage.PATIENCE,
+                    () -> stage.hub("east")
+                            .get("/v1/queries/daily/windows/" + monthAgo)
+                            .body()
+                            .path("final")
+                            .asBoolean());
+            browser.await("#chart .window", "");
+            browser.click("#reach [value='744h']");
+            browser.await("#history-note", "Each step is one window");
+            browser.press("#window-" + monthAgo + ".final");
+            browser.await("#state b", Instant.ofEpochMilli(monthAgo).toString().substring(0, 10) + " 00:00:00 to");
+
+            long step = Math.ceilDiv(stage.settled, 10_000) * 10_000;
+            Wait.until(
+                    "both windows",
+                    Stage.PATIENCE,
+                    () -> stage.answer(stage.hub("east"), step + 5_000)
+                            .get("final")
+                            .asBoolean());
+            browser.driver()
+                    .executeScript(
+                            "location.hash = arguments[0]",
+                            "query=paths&search=plain.example&past={\"from\":%d,\"to\":%d,\"statistic\":\"avg\"}"
+                                    .formatted(step - 1_500_000, step + 10_000));
+
+            browser.await("#history-note", "the mean of the windows in 10 s");
+            double records = RawRecords.of(stage, step, step + 10_000)
+                    .by("domain")
+                    .get("plain.example")
+                    .count();
+            assertThat(browser.lines("chart").getFirst().solid()).endsWith(records / 2);
+            assertThat(browser.complaints()).isEmpty();
+        } finally {
+            assertThat(stage.run("query", "rm", "daily").exitCode()).isZero();
         }
     }
 

@@ -22,7 +22,7 @@ abstract class LongAnswerChecks {
             browser.await("#rest", "Rows 1 to 1,000 of 2,500 rows, all sorted by hits, descending");
             browser.await("#series", "d2499.many");
             assertThat(browser.texts("#rows td").subList(0, 3)).containsExactly("d2499.many", "50", "0");
-            browser.await("#chart .value", "");
+            browser.awaitPaintedLine("chart");
 
             browser.press("th[data-column=errors]");
             browser.await("#rest", "all sorted by errors, descending");
@@ -35,6 +35,8 @@ abstract class LongAnswerChecks {
             browser.await("#rest", "Rows 1,001 to 2,000 of 2,500");
             assertThat(browser.texts("tr[data-rank='1,001'] td").getFirst()).isEqualTo("d1000.many");
             checkThatPagesKeepTheirRevisionAndTheirRowsAreCharted(browser, start);
+            browser.driver().navigate().refresh();
+            browser.await("#rest", "Rows 1,001 to 2,000 of");
 
             browser.type("search", "D249");
             browser.await("#rest", "10 rows with “D249”");

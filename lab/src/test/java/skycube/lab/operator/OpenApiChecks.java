@@ -27,6 +27,7 @@ import skycube.lab.client.NodeHttpClient;
 
 /** Holds the description that a hub serves against what both kinds of node do. */
 abstract class OpenApiChecks {
+    private static final String BOARD = "{\"panels\": [{\"value\": \"count(*)\", \"by\": \"site\"}]}";
     private static final String DEFINITION =
             "{\"sql\": \"SELECT status, count(*) AS n FROM requests GROUP BY status\", \"window\": \"10s\"}";
 
@@ -122,7 +123,8 @@ abstract class OpenApiChecks {
         expect(200, "hub", "GET /v1/lookups/{name}", "meanings", null);
         expect(204, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
         expect(404, "hub", "DELETE /v1/lookups/{name}", "meanings", null);
-        expect(201, "hub", "PUT /v1/boards/{name}", "incident", "{}");
+        expect(201, "hub", "PUT /v1/boards/{name}", "incident", BOARD);
+        expect(200, "hub", "POST /v1/check-board", "", BOARD);
         expect(400, "hub", "PUT /v1/boards/{name}", "incident", "[]");
         expect(200, "hub", "GET /v1/boards", "", null);
         expect(200, "hub", "GET /v1/boards/{name}", "incident", null);

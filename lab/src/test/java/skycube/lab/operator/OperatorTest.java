@@ -61,6 +61,10 @@ class OperatorTest {
     class ConsoleTimes extends ConsoleTimeChecks {}
 
     @Nested
+    @Order(Order.DEFAULT + 2)
+    class ConsoleBoards extends ConsoleBoardChecks {}
+
+    @Nested
     class OpenApi extends OpenApiChecks {}
 
     @Nested

@@ -25,7 +25,7 @@ import skycube.lab.cluster.TopologyBuilder;
 import skycube.lab.load.SiteLoadGenerator;
 import skycube.testing.Ports;
 
-/** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
+/** A real cluster, usually of two sites, under a trickle of records whose text is hostile, with one standing query on it. */
 final class Stage implements AutoCloseable {
     static final String QUERY = "paths";
     static final String SQL =
@@ -55,8 +55,12 @@ final class Stage implements AutoCloseable {
     final long settled;
 
     Stage(Path folder, boolean isHttps) throws Exception {
+        this(folder, isHttps, 2);
+    }
+
+    Stage(Path folder, boolean isHttps, int sites) throws Exception {
         this.folder = folder;
-        TopologyBuilder blueprint = TopologyBuilder.local(2);
+        TopologyBuilder blueprint = TopologyBuilder.local(sites);
         blueprint.root().put("https", isHttps).putArray("alertmanagers").add("http://" + alertmanagerAddress);
         cluster = Cluster.start(blueprint, folder);
         run("query", "add", QUERY, SQL, "--window=5s", "--refresh=1s", "--json").json();
@@ -81,12 +85,21 @@ final class Stage implements AutoCloseable {
 
     /** The console of the hub east, signed in and showing that query. */
     Browser console(String query) throws IOException, InterruptedException {
-        return Browser.open(hub("east").address() + "/#token=" + hub("east").token() + "&query=" + query);
+        return consoleAt("query=" + query);
+    }
+
+    /** @param link what follows the {@code #} */
+    Browser consoleAt(String link) throws IOException, InterruptedException {
+        return Browser.open(hub("east").address() + "/#token=" + hub("east").token() + "&" + link);
     }
 
     /** Saves the lines at the site s1, whose records no check counts, and returns the receipt. */
     JsonNode save(String lines) throws IOException, InterruptedException {
-        NodeHttpClient site = cluster.clients().ingestAt("s1").getFirst();
+        return saveAt("s1", lines);
+    }
+
+    JsonNode saveAt(String name, String lines) throws IOException, InterruptedException {
+        NodeHttpClient site = cluster.clients().ingestAt(name).getFirst();
         NodeHttpClient.Reply receipt = site.send(site.request("/v1/records")
                 .header("Content-Type", "application/x-ndjson")
                 .POST(HttpRequest.BodyPublishers.ofString(lines)));

@@ -73,9 +73,10 @@ abstract class TroubleChecks {
         SiteLoadGenerator load = stage.loads.get("s0");
         load.endAt(System.currentTimeMillis());
         load.join();
+        // OpenApiChecks has saved one record of the domain d, dated nine minutes ahead, which a slow run reaches.
         String[] count = {
             "sql",
-            "SELECT count(*) AS n FROM requests",
+            "SELECT count(*) AS n FROM requests WHERE domain <> 'd'",
             "--from=" + (stage.settled - 60_000),
             "--to=" + Wait.next(Stage.WINDOW_MILLIS),
             "--site=s0",
@@ -97,7 +98,7 @@ abstract class TroubleChecks {
         try (Browser browser = Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY)) {
             browser.await(".site.missing", "s1");
             browser.await("#state .missing", "s1");
-            browser.await("#coverage", "1 of 2 sites (s0)");
+            browser.await("#state .coverage", "1 of 2 sites (s0)");
             browser.await("#chart .window.missing", "s1");
             browser.await("#alerts tr", "SkycubeSiteMissingsite=s1");
             browser.picture("missing");
