@@ -103,7 +103,10 @@ abstract class ConsoleChecks {
                     .hasSize(1);
 
             var replacement = Map.of("sql", "SELECT count(*) AS replaced FROM requests", "window", "1m");
-            assertThat(stage.hub("east").put("/v1/queries/doubtful?replace=true", replacement).isOk()).isTrue();
+            assertThat(stage.hub("east")
+                            .put("/v1/queries/doubtful?replace=true", replacement)
+                            .isOk())
+                    .isTrue();
             browser.await("#answer-sql", "AS replaced");
         } finally {
             assertThat(stage.run("query", "rm", "doubtful").exitCode()).isZero();
