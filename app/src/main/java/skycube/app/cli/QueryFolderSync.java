@@ -173,7 +173,8 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         } catch (CommandFailure e) {
             throw new CommandFailure(
                     e.exitCode(),
-                    "%s%s: %s was not %s: %s".formatted(step.name, DefinitionFolder.SUFFIX, step.name, textOf(step), e.getMessage()));
+                    "%s%s: %s was not %s: %s"
+                            .formatted(step.name, DefinitionFolder.SUFFIX, step.name, textOf(step), e.getMessage()));
         }
     }
 
