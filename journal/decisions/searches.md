@@ -28,8 +28,8 @@ A hub's question still leaves panes, since a dashboard's next refresh reads them
 
 ## Figures
 
-`skycube searches --minutes 3`: 36 million sorted records under 400 queries. Three nodes, two hubs and DuckDB shared three cores of a machine that was fully busy, so followers added no
-CPU. Each is from one run of the command, in seconds, and every answer equalled DuckDB's. A site's figure is the median of the runs after its first, and a hub was asked once.
+`skycube searches --minutes 3`: 36 million sorted records under 400 queries. Three nodes, two hubs and DuckDB shared three cores of a machine that was fully busy. The records were saved by 0.3.0, and the fleet
+never confirmed format 10, so no follower scanned. Each is from one run of the command, in seconds, and every answer equalled DuckDB's. A site's figure is the median of the runs after its first, and a hub was asked once.
 
 | | 0.3.0, site; hub | now, site; hub | DuckDB |
 | --- | ---: | ---: | ---: |
@@ -57,7 +57,9 @@ Before the last two changes below: 5xx by domain 0.15 against DuckDB's 0.27; the
 | spilling: top paths of all domains, in one process | refused | 14 s |
 | spilling: a median for each of 50,000 domains, in one process | refused | 25 s |
 
-The followers' gain was not measured, for want of cores.
+On the cluster, top paths of all domains took 21 s at the site, cold, and 41 s through a hub, against DuckDB's 2.9 s.
+
+The followers' gain was not measured. Runs with a core for each node showed none, and only then was the fleet found to be on format 9.
 
 At 200,000 records a second on the same three cores, with searches at all three nodes without a pause (`--peak 20`, the second of two phases):
 
