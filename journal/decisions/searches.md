@@ -59,7 +59,7 @@ Before the last two changes below: 5xx by domain 0.15 against DuckDB's 0.27; the
 
 On the cluster, top paths of all domains took 21 s at the site, cold, and 41 s through a hub, against DuckDB's 2.9 s.
 
-The followers' gain was not measured. Runs with a core for each node showed none, and only then was the fleet found to be on format 9.
+With one core for each node, lines by LIKE took 0.97 s on format 9, and 0.56 s after `confirm-release` let the followers scan. That is the only timing of followers, and the peak below had none.
 
 At 200,000 records a second on the same three cores, with searches at all three nodes without a pause (`--peak 20`, the second of two phases):
 
