@@ -133,6 +133,7 @@
 - [Seams for the hub's rebuild](decisions/hub-seams.md)
 - [Sliding windows from panes](decisions/sliding-panes.md)
 - [Sorting and searching an answer at the node](decisions/sorting-at-the-node.md)
+- [Standing queries over answers](decisions/derived-queries.md)
 - [Sums beyond 2^63, and the last bit of avg](decisions/large-sums.md)
 - [The catalog goes by a quorum of the sites](decisions/catalog-quorum.md)
 - [The shares of a hub's heap, in one place](decisions/heap-shares.md)

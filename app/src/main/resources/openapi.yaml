@@ -701,6 +701,7 @@ components:
             type: object
             required: [sql, window, slide, columns, from]
             properties: {sql: {type: string}, window: {type: string}, slide: {type: string}, columns: {$ref: "#/components/schemas/Names"}, from: {type: integer}, until: {type: integer}}
+        read_by: {type: array, items: {type: string}, description: "The standing queries that read its answers. While there are any, a DELETE is 409."}
         lookups: {enum: [latest]}
         has_outdated_lookup: {type: boolean, description: It reads an old version of a lookup.}
         has_undecided_replacement: {type: boolean, description: "A replacement may yet take effect. Until that is decided, its windows get no final."}

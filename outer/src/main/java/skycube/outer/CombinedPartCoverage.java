@@ -71,7 +71,7 @@ public final class CombinedPartCoverage {
     }
 
     public boolean hasOneHistory() {
-        return bySite.keySet().stream().noneMatch(this::hasTwoHistories);
+        return parts.size() == 1 || bySite.keySet().stream().noneMatch(this::hasTwoHistories);
     }
 
     /** Whether that part counts a site of which the parts have different histories. */
@@ -114,7 +114,7 @@ public final class CombinedPartCoverage {
 
     List<String> missing() {
         return union(Answer::missing).stream()
-                .filter(site -> !writtenOff.contains(site))
+                .filter(site -> parts.size() == 1 || !writtenOff.contains(site))
                 .toList();
     }
 

@@ -57,7 +57,9 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                 .map(result -> OuterRows.bounded(
                         result,
                         cut,
-                        coverage.isCurrent(mainOf(parts)) ? mainOf(parts).rows() : null))
+                        !plans.isEmpty() && coverage.isCurrent(mainOf(parts))
+                                ? mainOf(parts).rows()
+                                : null))
                 .orElseGet(() -> OuterRows.unknown(cut));
     }
 
@@ -123,7 +125,7 @@ public record OuterSqlRunner(CutQuery cut, List<Plan> plans) {
                     List.of(new TypedColumn("now", "TIMESTAMP")),
                     List.of(List.of(window.end()))));
         }
-        for (int part = 0; part < parts.size(); part++) {
+        for (int part = 0; part < plans.size(); part++) {
             // A part that is behind the others says nothing of the records that it has yet to cover.
             boolean isCurrent = coverage.isCurrent(parts.get(part));
             load(

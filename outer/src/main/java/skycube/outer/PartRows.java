@@ -1,6 +1,5 @@
 package skycube.outer;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -48,7 +47,7 @@ final class PartRows implements Iterator<List<?>> {
         }
         for (advance(); next != null && canMerge(merged, next); advance()) {
             for (int column = 0; column < merges.size(); column++) {
-                merged.set(column, merge(merges.get(column), merged.get(column), next.get(column)));
+                merged.set(column, merges.get(column).merge(merged.get(column), next.get(column)));
             }
         }
         return merged;
@@ -80,29 +79,5 @@ final class PartRows implements Iterator<List<?>> {
             }
         }
         return !merges.isEmpty();
-    }
-
-    private static @Nullable Object merge(OutputMergeRule merge, @Nullable Object one, @Nullable Object other) {
-        if (!(one instanceof Number first) || !(other instanceof Number second)) {
-            return one == null ? other : one;
-        }
-        return switch (merge) {
-            case SUM, NONZERO_ROWS -> sum(first, second);
-            case MIN -> first.longValue() <= second.longValue() ? first : second;
-            case MAX -> first.longValue() >= second.longValue() ? first : second;
-            case KEY, NONE, OUTER_SUM, OUTER_MIN, OUTER_MAX -> first;
-        };
-    }
-
-    /** Totals are never negative, so a sum of longs that is negative has overflowed. */
-    private static Number sum(Number one, Number other) {
-        if (one instanceof Long first && other instanceof Long second && first + second >= 0) {
-            return first + second;
-        }
-        return inFull(one).add(inFull(other));
-    }
-
-    private static BigInteger inFull(Number total) {
-        return total instanceof BigInteger large ? large : BigInteger.valueOf(total.longValue());
     }
 }

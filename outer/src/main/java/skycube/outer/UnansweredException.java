@@ -10,6 +10,10 @@ public final class UnansweredException extends RuntimeException {
         INVALID,
         NOT_FOUND,
         EXPIRED,
+
+        /** The change would leave a query unable to read another's answers. */
+        CONFLICT,
+
         /** Asking again may help. */
         NOT_YET,
         /** The outer SQL fails on these rows, and will do so again. */

@@ -6,8 +6,14 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
 
 /** What the answers for many windows cover together, and what any of them lacks. It keeps none of their rows. */
-public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<String> missing, List<String> writtenOff) {
-    public static final WindowCoverageSum NO_WINDOWS = new WindowCoverageSum(true, List.of(), List.of(), List.of());
+public record WindowCoverageSum(
+        boolean isExact, List<Coverage> sites, List<String> missing, List<String> writtenOff, List<String> drained) {
+    public static final WindowCoverageSum NO_WINDOWS =
+            new WindowCoverageSum(true, List.of(), List.of(), List.of(), List.of());
+
+    public static WindowCoverageSum of(Answer answer) {
+        return soundPartOf(answer).plus(shortfallOf(answer));
+    }
 
     /** The sites that are complete in that answer and have no mark. */
     public static WindowCoverageSum soundPartOf(Answer answer) {
@@ -15,7 +21,8 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 true,
                 answer.sites().stream().filter(site -> isSound(site, answer)).toList(),
                 List.of(),
-                List.of());
+                List.of(),
+                answer.drained());
     }
 
     /** All that {@link #soundPartOf} leaves out. */
@@ -24,21 +31,29 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 answer.exact(),
                 answer.sites().stream().filter(site -> !isSound(site, answer)).toList(),
                 answer.missing(),
-                answer.writtenOff());
+                answer.writtenOff(),
+                List.of());
     }
 
-    /** A site is covered up to its furthest position in any window, and is complete if it is so in all. */
+    /** A site is covered up to its furthest position in any window, and is complete if it is so in all. It is drained if no window needs it. */
     public WindowCoverageSum plus(WindowCoverageSum other) {
+        List<Coverage> covered = Coverage.sum(sites, other.sites);
+        List<String> lacking = union(missing, other.missing);
         return new WindowCoverageSum(
                 isExact && other.isExact,
-                Coverage.sum(sites, other.sites),
-                union(missing, other.missing),
-                union(writtenOff, other.writtenOff));
+                covered,
+                lacking,
+                union(writtenOff, other.writtenOff),
+                union(drained, other.drained).stream()
+                        .filter(name -> !lacking.contains(name)
+                                && covered.stream()
+                                        .noneMatch(site -> site.site().equals(name)))
+                        .toList());
     }
 
     /** That answer, which was computed from these windows, with their coverage added to its own. */
     Answer addedTo(Answer answer) {
-        WindowCoverageSum all = plus(soundPartOf(answer)).plus(shortfallOf(answer));
+        WindowCoverageSum all = plus(of(answer));
         return new Answer(
                 answer.window(),
                 answer.revision(),
@@ -60,10 +75,7 @@ public record WindowCoverageSum(boolean isExact, List<Coverage> sites, List<Stri
                 answer.rollups(),
                 answer.missingBecause(),
                 List.of(),
-                answer.drained().stream()
-                        .filter(name ->
-                                all.sites.stream().noneMatch(site -> site.site().equals(name)))
-                        .toList());
+                all.drained);
     }
 
     private static boolean isSound(Coverage site, Answer answer) {

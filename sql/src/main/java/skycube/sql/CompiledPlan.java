@@ -144,6 +144,12 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean isTotal(int output) {
+        return select.get(output).value() instanceof TypedNumber quantity
+                && (quantity.term() instanceof AggregateTerm.Count || quantity.term() instanceof AggregateTerm.Sum);
+    }
+
+    @Override
     public Plan rolledUp(Schema schema, int limit) {
         List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
         var outputs = new LinkedHashMap<String, OutputColumn>();

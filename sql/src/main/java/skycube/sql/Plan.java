@@ -148,6 +148,9 @@ public interface Plan {
     /** Whether that output is an integer which never leaves a long's range, as a sum may. */
     boolean fitsLong(int output);
 
+    /** Whether that output is a count or a sum, which is never negative and never falls. */
+    boolean isTotal(int output);
+
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();
 

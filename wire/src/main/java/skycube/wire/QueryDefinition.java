@@ -275,6 +275,16 @@ public record QueryDefinition(
         return replacement.map(one -> 1 + one.stage().ordinal()).orElse(0);
     }
 
+    /** The ids of the queries whose answers it reads in the place of records. It then has no {@link #parts}. */
+    public List<Long> sources() {
+        return cut.map(StoredQueryDecomposition::sources).orElse(List.of());
+    }
+
+    /** Whether it reads the answers of other queries. */
+    public boolean isDerived() {
+        return !sources().isEmpty();
+    }
+
     public boolean deleted() {
         return deletedAt != NEVER;
     }

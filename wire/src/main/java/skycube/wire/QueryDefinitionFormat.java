@@ -43,7 +43,7 @@ public final class QueryDefinitionFormat {
 
     /** Whether it may be stored or sent only with {@link Feature#QUERY_OPTIONS}. */
     public static boolean needsQueryOptions(QueryDefinition query) {
-        return flagsOf(query) >= ON_DEMAND;
+        return flagsOf(query) >= ON_DEMAND || query.isDerived();
     }
 
     private static int flagsOf(QueryDefinition query) {

@@ -13,19 +13,34 @@ import skycube.cube.CorruptException;
  * @param hasOuterSql false if the only part's answers are the query's
  * @param description the outer SQL and the columns, which only the layer above the hub reads
  * @param lookups the {@linkplain LookupPiece#upload uploads} that the outer SQL reads
+ * @param sources the ids of the queries whose answers it reads. It has either those or parts, and the bytes have them only if it has no part
  */
 public record StoredQueryDecomposition(
-        List<String> parts, boolean hasOuterSql, String description, List<Long> lookups) {
+        List<String> parts, boolean hasOuterSql, String description, List<Long> lookups, List<Long> sources) {
     public static final int MAX_PARTS = 16;
+
+    /** For a query over the records. */
+    public StoredQueryDecomposition(List<String> parts, boolean hasOuterSql, String description, List<Long> lookups) {
+        this(parts, hasOuterSql, description, lookups, List.of());
+    }
 
     void write(ByteWriter out) {
         out.list(parts, out::text).flag(hasOuterSql).text(description).list(lookups, out::fixed);
+        if (parts.isEmpty()) {
+            out.list(sources, out::fixed);
+        }
     }
 
     static StoredQueryDecomposition read(ByteReader in) {
-        var cut = new StoredQueryDecomposition(in.list(MAX_PARTS, in::text), in.flag(), in.text(), in.list(in::fixed));
-        if (cut.parts.isEmpty()) {
-            throw new CorruptException("a standing query has no part");
+        List<String> parts = in.list(MAX_PARTS, in::text);
+        var cut = new StoredQueryDecomposition(
+                parts,
+                in.flag(),
+                in.text(),
+                in.list(in::fixed),
+                parts.isEmpty() ? in.list(MAX_PARTS, in::fixed) : List.of());
+        if (parts.isEmpty() && cut.sources.isEmpty()) {
+            throw new CorruptException("a standing query has no part and no source");
         }
         return cut;
     }

@@ -35,6 +35,7 @@ public final class Problem extends RuntimeException {
             case NOT_FOUND -> 404;
             case EXPIRED -> 410;
             case FAILED -> 422;
+            case CONFLICT -> 409;
             case NOT_YET -> 503;
         };
         return new Problem(status, String.valueOf(cause.getMessage()));

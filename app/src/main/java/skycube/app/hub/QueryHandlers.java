@@ -32,6 +32,7 @@ import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.StandingQuery;
 import skycube.outer.ReaderScope;
+import skycube.outer.hub.QueryDependencies;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
@@ -86,7 +87,8 @@ record QueryHandlers(
                         .with("existing", json(holder));
             case RegistrationResult.CatalogFull(String detail) -> throw catalogFull(detail);
             case RegistrationResult.UpgradeUnconfirmed() ->
-                throw upgradeUnconfirmed("replacements, on_demand, keep, lookups, annotations or tolerate_missing");
+                throw upgradeUnconfirmed(
+                        "queries over answers, replacements, on_demand, keep, lookups, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
@@ -115,11 +117,12 @@ record QueryHandlers(
                 .isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
-        return hubCaller.await((hub, now) -> hub.register(
-                request,
-                () -> QuotaEnforcer.requireRoomForQuery(scope, hub.definitions().values()),
-                mayReplace,
-                now));
+        return new QueryDependencies(hubCaller, standing)
+                .register(
+                        request,
+                        hub -> QuotaEnforcer.requireRoomForQuery(
+                                scope, hub.definitions().values()),
+                        mayReplace);
     }
 
     void get(HttpCall call) throws IOException {
@@ -194,6 +197,11 @@ record QueryHandlers(
             case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));
             case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
             case AMBIGUOUS -> throw new Problem(409, AMBIGUOUS.formatted(name));
+            case READ_BY_ANOTHER ->
+                throw new Problem(
+                        409,
+                        "other queries read the answers of \"" + name
+                                + "\", and its read_by names them. Delete or replace those first. Nothing was changed");
             case FORBIDDEN -> throw forbidden(name, id, grant.scope());
         }
     }
@@ -320,6 +328,19 @@ record QueryHandlers(
         definition
                 .replacement()
                 .ifPresent(_ -> reply.put("replaced_from", definition.windows().first()));
+        List<String> readers = hubCaller
+                .hub()
+                .histories()
+                .readersOf(definition.queryId())
+                .filter(reader -> !TokenGrant.hasCondition(definition.owner())
+                        || reader.owner().equals(definition.owner()))
+                .map(QueryDefinition::name)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!readers.isEmpty()) {
+            reply.putPOJO("read_by", readers);
+        }
         if (definition.options().followsLookups()) {
             reply.put("lookups", "latest");
         }

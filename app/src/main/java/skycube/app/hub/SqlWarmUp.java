@@ -69,7 +69,7 @@ final class SqlWarmUp {
     private Stream<QueryDefinition> withHistory() {
         long before = System.currentTimeMillis() - HISTORY.toMillis();
         return sql.hubCaller().hub().definitions().values().stream()
-                .filter(query -> query.windows().first() < before);
+                .filter(query -> query.windows().first() < before && !query.isDerived());
     }
 
     private void rehearseCut() throws InterruptedException {

@@ -33,10 +33,10 @@ public final class Times {
                 "expected a duration such as \"10s\", \"1m\" or \"24h\", found \"" + text + "\"");
     }
 
-    /** In the largest unit, up to hours, that divides it. */
+    /** In the largest unit that divides it. One day is 24h, as the longest window is written. */
     public static String durationText(long millis) {
         Unit unit = UNITS.stream()
-                .skip(1)
+                .skip(millis > UNITS.getFirst().millis() ? 0 : 1)
                 .filter(each -> millis % each.millis() == 0)
                 .findFirst()
                 .orElseThrow();

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.View;
 import skycube.hub.answers.AnswerComponents;
+import skycube.hub.links.CatalogSync;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.LookupIndex;
@@ -199,6 +200,28 @@ public final class CatalogWriter {
         return quorum.isInReach(now)
                 ? awaitChanges(now.elapsed() + waitMillis)
                 : CompletableFuture.completedFuture(false);
+    }
+
+    /**
+     * Completes with whether this hub has every change that was, or may yet be, acknowledged by a hub that did not know of that entry. A quorum
+     * must have the entry. If the other hub does not take it, that hub's changes under way have their time to reach a quorum.
+     */
+    public CompletableFuture<Boolean> awaitChangesUnawareOf(QueryDefinition entry, Now now) {
+        long deadline = now.elapsed() + CONFIRM_MILLIS;
+        return links.peer().name().isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : awaitOtherHub(List.of(entry), deadline)
+                        .thenCompose(hasIt ->
+                                hasIt ? awaitOtherHub(List.of(), deadline) : CompletableFuture.completedFuture(false))
+                        .thenCompose(hasAll -> hasAll
+                                ? CompletableFuture.completedFuture(true)
+                                : awaitChanges(deadline + CONFIRM_MILLIS));
+    }
+
+    private CompletableFuture<Boolean> awaitOtherHub(List<QueryDefinition> entries, long deadline) {
+        CatalogSync sync =
+                links.syncs().withOtherHub(entries, links.connections().newRequest());
+        return waits.await(() -> sync.isDone(polledAt.get()), deadline);
     }
 
     /** Completes with whether a quorum has stored those entries by that elapsed time, so that they may be acknowledged. */

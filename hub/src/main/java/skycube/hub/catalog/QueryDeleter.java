@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.model.DeletionResult;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.Store;
 import skycube.wire.QueryDefinition;
 
@@ -54,12 +55,23 @@ public final class QueryDeleter {
         if (!mayDelete.test(target)) {
             return completedFuture(DeletionResult.FORBIDDEN);
         }
+        if (isRead(target.id())) {
+            return completedFuture(DeletionResult.READ_BY_ANOTHER);
+        }
         if (id.isEmpty() && mayRepeatAnotherDeletion(name, target)) {
             return completedFuture(DeletionResult.AMBIGUOUS);
         }
         QueryDefinition tombstone = target.tombstone(name, names.timeOfNextChange(target.name(), writer.time()));
         writer.learn(List.of(tombstone));
         return confirm(List.of(tombstone), DeletionResult.DELETED, deadline);
+    }
+
+    /** A reader that the query reads in turn does not count, or a cycle that two hubs have made together could never be undone. */
+    private boolean isRead(long id) {
+        QueryHistories histories = catalogStore.histories();
+        return histories
+                .readersOf(id)
+                .anyMatch(reader -> !histories.upstreamOf(List.of(id)).contains(reader.queryId()));
     }
 
     /** A query is deleted by the tombstone of its first definition. */

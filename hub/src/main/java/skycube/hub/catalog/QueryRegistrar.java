@@ -104,12 +104,13 @@ public final class QueryRegistrar {
     }
 
     /**
-     * A query with a free name and no lookup depends on no earlier change, so it is spared one of three round trips. A rival of that name
+     * A query with a free name, no lookup and no source depends on no earlier change, so it is spared one of three round trips. A rival of that name
      * can then only be on its way from the other hub, and both are kept.
      */
     private boolean mayAddAtOnce(QueryRequest request, Now now) {
         return !catalogStore.byName().containsKey(request.name())
                 && lookupsOf(request.cut()).findAny().isEmpty()
+                && !request.parts().isEmpty()
                 && writer.isInStep(now)
                 && knowsTime(now);
     }

@@ -92,13 +92,17 @@ public final class ReplacementManager {
                 history.first().id(), Math.max(1, generation), firstUntil, self, sentClaims.claimant(), Stage.PROPOSED);
     }
 
-    /** Whether this hub has made, copied or given up one of the query's windows from that start on. */
+    /** Whether this hub has made, copied or given up one of the query's windows from that start on. A derived one may be final at its end. */
     boolean hasOutcomeFrom(QueryHistory history, long start) {
         long newest = Math.max(links.sites().time().sealed(), sentClaims.all().latestEnd());
         return history.periods().stream()
                 .filter(period -> period.until() > start)
-                .flatMap(period -> plans.partsOf(period.definition()))
-                .anyMatch(part -> part.hasOutcomeFrom(start, newest));
+                .map(DefinitionPeriod::definition)
+                .anyMatch(definition -> definition.isDerived()
+                        ? definition.windows().startingFrom(start).first()
+                                        + definition.windows().length()
+                                <= writer.time()
+                        : plans.partsOf(definition).anyMatch(part -> part.hasOutcomeFrom(start, newest)));
     }
 
     /** Returns the deadline. */
@@ -140,8 +144,7 @@ public final class ReplacementManager {
             if (periods.isEmpty() && isDeleted(history.entries().getFirst().queryId())) {
                 history.entries().forEach(entry -> changes.add(DeletedIds.of(entry)));
             } else if (periods.size() > 1) {
-                int finished = countLeading(
-                        periods, period -> period.isSettled() || allParts(period, LiveQueryState::isFinished));
+                int finished = countLeading(periods, period -> period.isSettled() || isFinished(period));
                 if (finished > 0 && !periods.get(finished - 1).isSettled()) {
                     changes.add(periods.get(finished).definition().at(Stage.SETTLED));
                 }
@@ -160,7 +163,25 @@ public final class ReplacementManager {
                 || catalogStore.catalog().find(id).isPresent();
     }
 
+    /** The layer above the hub makes a derived query's finals, within moments of its sources'. */
+    private boolean isFinished(DefinitionPeriod period) {
+        return period.definition().isDerived()
+                ? plans.neededFrom(
+                                period.definition(),
+                                catalogStore.histories(),
+                                links.sites().time().sealed() - TIDY_MILLIS)
+                        >= period.until()
+                : allParts(period, LiveQueryState::isFinished);
+    }
+
     private boolean hasExpired(DefinitionPeriod period) {
+        if (period.definition().isDerived()) {
+            return period.keptWindows(
+                                    links.sites().fleet().finalsMillis(),
+                                    links.sites().time().sealed())
+                            .first()
+                    >= period.until();
+        }
         return allParts(period, part -> period.until() + part.windows().length() <= part.expiredBy());
     }
 

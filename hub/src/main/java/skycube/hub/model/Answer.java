@@ -122,6 +122,25 @@ public record Answer(
                 drained);
     }
 
+    public Answer withWrittenOff(List<String> names) {
+        return new Answer(
+                window,
+                revision,
+                isFinal,
+                exact,
+                sites,
+                missing,
+                names,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                missingBecause,
+                sitesWithoutRecords,
+                drained);
+    }
+
     public Answer notFinal() {
         return new Answer(
                 window,

@@ -3,6 +3,7 @@ package skycube.hub.model;
 import java.util.List;
 import java.util.OptionalLong;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -60,5 +61,15 @@ public record DefinitionPeriod(
             keptMillis = Math.max(keptMillis, next);
         }
         return expiredBy;
+    }
+
+    /** The definition's windows from the oldest that has not expired at that time. */
+    public WindowSeries keptWindows(long fleetMillis, long time) {
+        long keptMillis = keep(fleetMillis).orElse(fleetMillis);
+        return definition
+                .windows()
+                .endingAfter(Math.max(
+                        expiredBeforeEdits(fleetMillis),
+                        definition.createdAt() + keptMillis > time ? 0 : time - keptMillis));
     }
 }

@@ -7,6 +7,9 @@ public enum DeletionResult {
     UNCONFIRMED,
     /** The client may not delete that query. Nothing was changed. */
     FORBIDDEN,
+
+    /** Another query reads its answers. Nothing was changed. */
+    READ_BY_ANOTHER,
     /** It came without an id, and may repeat the deletion of another query of that name. Nothing was changed. */
     AMBIGUOUS
 }

@@ -1,13 +1,17 @@
 package skycube.hub.model;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import skycube.wire.Catalog;
 import skycube.wire.QueryDefinition;
@@ -21,6 +25,9 @@ public final class QueryHistories {
     public record Change(QueryHistories after, List<DefinitionPeriod> removed, List<DefinitionPeriod> added) {}
 
     private final TreePMap<Long, QueryHistory> byQueryId;
+
+    /** It is worked out when it is first asked for. */
+    private volatile @Nullable List<QueryDefinition> readers;
 
     private QueryHistories(TreePMap<Long, QueryHistory> byQueryId) {
         this.byQueryId = byQueryId;
@@ -37,6 +44,56 @@ public final class QueryHistories {
 
     public Stream<DefinitionPeriod> periods() {
         return all().stream().flatMap(history -> history.periods().stream());
+    }
+
+    /** It is empty if the query is gone, or that definition is only proposed. */
+    public Optional<DefinitionPeriod> periodOf(QueryDefinition definition) {
+        return of(definition.queryId()).periods().stream()
+                .filter(period -> period.definition().id() == definition.id())
+                .findFirst();
+    }
+
+    /** Those ids, and those of all the queries whose answers any definition of these reads, directly or through others. */
+    public Set<Long> upstreamOf(List<Long> queryIds) {
+        var found = new LinkedHashSet<Long>();
+        for (var left = new ArrayDeque<>(queryIds); left.poll() instanceof Long id; ) {
+            if (found.add(id)) {
+                of(id).entries().forEach(entry -> left.addAll(entry.sources()));
+            }
+        }
+        return found;
+    }
+
+    /** The definitions over the records that this one rests on. That is its own alone, unless it is derived. */
+    public List<DefinitionPeriod> rootsOf(QueryDefinition definition) {
+        return !definition.isDerived()
+                ? periodOf(definition).stream().toList()
+                : upstreamOf(definition.sources()).stream()
+                        .flatMap(id -> of(id).periods().stream())
+                        .filter(period -> !period.definition().isDerived())
+                        .toList();
+    }
+
+    /** The derived definitions that may have a window to make. */
+    public List<QueryDefinition> readers() {
+        List<QueryDefinition> known = readers;
+        if (known == null) {
+            known = all().stream()
+                    .filter(history -> !history.periods().isEmpty())
+                    .flatMap(history -> Stream.concat(
+                            history.periods().stream()
+                                    .filter(period -> !period.isSettled())
+                                    .map(DefinitionPeriod::definition),
+                            history.proposals()))
+                    .filter(QueryDefinition::isDerived)
+                    .toList();
+            readers = known;
+        }
+        return known;
+    }
+
+    public Stream<QueryDefinition> readersOf(long queryId) {
+        return readers().stream().filter(reader -> reader.sources().contains(queryId));
     }
 
     /** The arguments are those of {@link Catalog#removedSince} and {@link Catalog#addedSince}. */

@@ -58,7 +58,7 @@ final class OuterSqlJudge {
         }
     }
 
-    private static void checkNoRegress(Answer earlier, Answer later) {
+    static void checkNoRegress(Answer earlier, Answer later) {
         for (Answer.Coverage old : earlier.sites()) {
             assertThat(later.sites())
                     .as("after %s", old)

@@ -28,6 +28,7 @@ import skycube.outer.cut.TableCatalog;
 import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.HubThreadCaller;
+import skycube.outer.hub.QueryDependencies;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
@@ -48,6 +49,7 @@ final class SimulatedSqlClient implements HubThreadCaller {
     private final SimulatedThreads threads;
     private final Lookups lookups = new Lookups(() -> ask((it, _) -> it.lookups()));
     private final StandingAnswerService standing;
+    private long calls;
 
     SimulatedSqlClient(World world, int number) {
 
@@ -125,6 +127,39 @@ final class SimulatedSqlClient implements HubThreadCaller {
         return await(0, (it, now) -> it.register(request, () -> {}, _ -> true, now));
     }
 
+    /** As the API does, with the checks of queries that read answers. */
+    RegistrationResult register(QueryRequest uncut, boolean replaces) throws InterruptedException {
+        QueryRequest request = uncut.withCut(
+                standing.prepare(uncut.sql(), ReaderScope.EVERYTHING).stored());
+        return new QueryDependencies(this, standing).register(request, _ -> {}, _ -> replaces);
+    }
+
+    /** Returns a list to which the stream's answers are added. */
+    List<Answer> follow(String name) {
+        var answers = new ArrayList<Answer>();
+        var follower = new AnswerFollower() {
+            @Override
+            public void onAnswer(Answer answer) {
+                answers.add(answer);
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public boolean isOpen() {
+                return isServing();
+            }
+        };
+        ask((it, now) -> standing.follow(it, name, OptionalLong.empty(), null, follower, now));
+        return answers;
+    }
+
+    /** How often it has called the hub. */
+    long calls() {
+        return calls;
+    }
+
     LookupChangeResult putLookup(String name, String csv) {
         byte[] content = LookupTable.encode(csv.getBytes(StandardCharsets.UTF_8));
         return await(0, (it, now) -> it.putLookup(name, content, "test", 10_000, now));
@@ -147,6 +182,7 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> call) {
+        calls++;
         CompletableFuture<T> reply = isServing()
                 ? threads.onSimulationThread(
                         () -> call.put(hub, machine.machine().now()))

@@ -81,7 +81,33 @@ final class BoundedSelectWriter {
                         .map(this::withoutFurtherColumns)
                         .toList(),
                 GroupTable.named("_end", BoundedQuery.furtherColumns(ends, isSure)));
-        return new BoundedQuery(with(query, "select_list", items), ends, ends.size());
+        boolean keepsEachRow = select.groups().isEmpty()
+                && select.having().isEmpty()
+                && query.get("modifiers").isEmpty();
+        return new BoundedQuery(
+                with(query, "select_list", items),
+                ends,
+                ends.size(),
+                listsAll(isRowSure).filter(_ -> keepsEachRow));
+    }
+
+    /** A test, which reads no row, that every true row of the only table with bounds has passed the FROM and the WHERE, and is in its true group. */
+    private Optional<JsonNode> listsAll(JsonNode isRowSure) {
+        return from.tables().size() != 1 || from.mayDropTrueRows() || Trees.same(isRowSure, syntax.template("false"))
+                ? Optional.empty()
+                : from.tables().getFirst().query().listsAll();
+    }
+
+    /** The upper end of a sum of values that are never negative. The rows in doubt count too. */
+    private Optional<JsonNode> mostOf(JsonNode sum, Ends ends, JsonNode isRowSure) {
+        JsonNode filter = member(sum, "filter").orElseGet(() -> syntax.template("true"));
+        return listsAll(isRowSure)
+                .filter(_ -> from.isFixed(filter))
+                .map(listsAll -> syntax.template(
+                        "CASE WHEN _0 AND bool_and(_1 IS NOT NULL) FILTER (WHERE _2) THEN sum(_1) FILTER (WHERE _2) END",
+                        listsAll,
+                        ends.high(),
+                        filter));
     }
 
     private JsonNode withoutFurtherColumns(JsonNode item) {
@@ -110,7 +136,7 @@ final class BoundedSelectWriter {
                 }));
     }
 
-    /** Nothing is known of the rows that are not listed, so the sure rows bound an aggregate on one side only. */
+    /** Nothing is known of the rows that are not listed, so the sure rows bound an aggregate on one side only. A sum has the other while all are listed. */
     private Optional<Ends> ofAggregate(JsonNode call, JsonNode isRowSure) {
         String name = functionOf(call);
         List<JsonNode> arguments = childrenOf(call);
@@ -140,7 +166,11 @@ final class BoundedSelectWriter {
                     boolean isCount = name.startsWith("count");
                     return new Ends(
                             name.equals("min") ? none : end,
-                            name.equals("min") ? end : none,
+                            name.equals("min")
+                                    ? end
+                                    : name.equals("sum")
+                                            ? mostOf(call, ends, isRowSure).orElse(none)
+                                            : none,
                             hasValue,
                             isCount || ends.isNumber(),
                             isCount || ends.isNeverNegative());

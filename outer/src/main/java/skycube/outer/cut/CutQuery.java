@@ -4,6 +4,7 @@ import static skycube.outer.tree.Trees.lower;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.duckdb.TypedColumn;
@@ -137,6 +138,11 @@ public record CutQuery(
     /** The new parts must have the same outputs. */
     public CutQuery withParts(List<String> others) {
         return new CutQuery(others, outer, boundedOuter, merges, columns, membership, tables, warnings);
+    }
+
+    public CutQuery withOuter(UnaryOperator<String> change) {
+        return new CutQuery(
+                parts, change.apply(outer), change.apply(boundedOuter), merges, columns, membership, tables, warnings);
     }
 
     CutQuery withColumns(List<Output> others) {

@@ -18,8 +18,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.columns.KeyFilter;
@@ -65,6 +67,9 @@ public final class QueryCutter {
         }
     }
 
+    /** A standing query over answers. Its cut has no parts, and its tables are its lookups. */
+    public record Derived(CutQuery cut, DerivedCut sources) {}
+
     private static final int MAX_CHARACTERS = 65_536;
     private static final Set<String> RESERVED_NAMES = Set.of("_bounds", "_maybe");
 
@@ -83,8 +88,12 @@ public final class QueryCutter {
     /** Likewise, the outer SQL of each other query. */
     private final Map<JsonNode, JsonNode> otherQueries = new HashMap<>();
 
+    /** In a derived query, what runs in the place of each of the {@link SourceStandIns}. */
+    private final Map<JsonNode, OuterSqlFragment> standIns = new HashMap<>();
+
     private SiteQueryCollector parts;
     private SiteAbilities abilities = SiteAbilities.FORMULAS;
+    private boolean hasSourceWithUpperLimit;
 
     private QueryCutter(
             DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
@@ -129,6 +138,21 @@ public final class QueryCutter {
         return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, hasRoom);
     }
 
+    /**
+     * It is empty unless the query reads a {@link SourceTable}.
+     *
+     * @throws SqlException if it is refused
+     */
+    public static Optional<Derived> derived(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
+        // Until the query runs, now() is a time that its text does not have.
+        long now = LongStream.iterate(4_102_444_801_237L, time -> time + 1)
+                .filter(time -> !sql.contains(Long.toString(time)))
+                .findFirst()
+                .orElseThrow();
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.of(now));
+        return cutter.withText(sql, text -> cutter.cutDerived(text, "epoch_ms(" + now + ")"));
+    }
+
     /** @param sql a query that can be cut. Its {@code now()} stands for that time */
     public static RecordConditions conditionsOf(
             DuckDbSession session, Schema schema, TableCatalog catalog, String sql, long now) {
@@ -152,13 +176,22 @@ public final class QueryCutter {
         return query;
     }
 
-    private Result cut(String sql, Predicate<List<View>> hasRoom) {
+    private <T> T withText(String sql, Function<String, T> cut) {
         try {
             if (sql.length() > MAX_CHARACTERS || sql.indexOf('\0') >= 0) {
                 throw new UnsupportedQueryException(
                         0, "a query may have " + MAX_CHARACTERS + " characters at most, and no NUL");
             }
-            String text = SystemSchema.respelled(syntax, sql);
+            return cut.apply(SystemSchema.respelled(syntax, sql));
+        } catch (UnsupportedQueryException refusal) {
+            throw refusal.in(sql);
+        } catch (StackOverflowError _) {
+            throw new UnsupportedQueryException(0, "the query is nested too deeply; split it").in(sql);
+        }
+    }
+
+    private Result cut(String sql, Predicate<List<View>> hasRoom) {
+        return withText(sql, text -> {
             JsonNode query = prepare(text);
             List<String> names = describe(text);
             CutQuery cut = cutForSitesToCompute(query, names, abilities, hasRoom)
@@ -174,11 +207,30 @@ public final class QueryCutter {
                     parts.keyLists(),
                     parts.times().from(),
                     parts.times().to());
-        } catch (UnsupportedQueryException refusal) {
-            throw refusal.in(sql);
-        } catch (StackOverflowError _) {
-            throw new UnsupportedQueryException(0, "the query is nested too deeply; split it").in(sql);
+        });
+    }
+
+    private Optional<Derived> cutDerived(String text, String now) {
+        JsonNode written = prepare(text);
+        var reads = new SourceStandIns(syntax, session, normalizer.tables());
+        if (reads.sources().isEmpty()) {
+            return Optional.empty();
         }
+        List<String> names = describe(text);
+        JsonNode query = reads.putInto(written);
+        List<DerivedCut.Source> sources = reads.findUses(query, standIns, parts::warn);
+        normalizer.tables().values().removeIf(SourceTable.class::isInstance);
+        selections.putAll(standIns);
+        hasSourceWithUpperLimit = reads.sources().stream().anyMatch(SourceTable::hasUpperLimit);
+        List<TypedColumn> typed =
+                syntax.describe(written).orElseThrow(() -> new UnsupportedQueryException(written, UNSERVED));
+        CutQuery cut = withOuterSql(query, cutQuery(query, Optional.of(names)), names, typed);
+        RowLocations locations = RowLocations.of(query, names, new ColumnLineage(syntax));
+        boolean relatesRows = locations.relatesRows()
+                || reads.sources().stream()
+                        .anyMatch(source -> source.locations().relatesRows());
+        return Optional.of(
+                new Derived(cut, new DerivedCut(now, sources, new RowLocations(locations.columns(), relatesRows))));
     }
 
     private TableUse useOf(TableName name, TableCatalog.Entry table, JsonNode query) {
@@ -286,6 +338,7 @@ public final class QueryCutter {
         var traits = new QueryTraits(new DuckDbSyntaxService(session), query);
         List<ColumnBounds> bounds = whole.bounds().isEmpty() ? traits.boundsOf(typed) : whole.bounds();
         Optional<QueryTraits.Bounded> bounded = traits.bounded(selections, otherQueries, outer);
+        boolean mayBeRule = isStanding || !standIns.isEmpty();
         List<CutQuery.Output> outputs = outputs(names, typed, bounds, bounded.map(QueryTraits.Bounded::layout));
         return new CutQuery(
                 parts.texts(),
@@ -297,8 +350,8 @@ public final class QueryCutter {
                         .with(
                                 bounded.map(known -> known.layout().sureColumn())
                                         .orElse(0),
-                                isStanding && traits.hasUpperLimit(columns.schema()),
-                                isStanding && traits.hidesGroup(bounds, normalizer.tables())),
+                                mayBeRule && (hasSourceWithUpperLimit || traits.hasUpperLimit(columns.schema())),
+                                mayBeRule && traits.hidesGroup(bounds, normalizer.tables())),
                 List.copyOf(normalizer.tables().keySet()),
                 parts.warnings());
     }
@@ -350,7 +403,10 @@ public final class QueryCutter {
 
     /** @param names the columns' names if it is the whole query */
     private OuterSqlFragment cutQuery(JsonNode query, Optional<List<String>> names) {
-        if (analyzer.query(query).orElse(null) instanceof RecordsRelation relation) {
+        if (!standIns.isEmpty() && standIns.get(query) instanceof OuterSqlFragment source) {
+            return source;
+        }
+        if (standIns.isEmpty() && analyzer.query(query).orElse(null) instanceof RecordsRelation relation) {
             OuterSqlFragment selection = replace(relation, names);
             selections.put(query, selection);
             return selection;

@@ -22,7 +22,9 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skycube.cube.Column;
@@ -52,11 +54,21 @@ final class QueryGrowth {
     private static final Set<String> LOCATIONS = Set.of("site", "region");
     private static final double MAX_EXPONENT = 16;
 
+    /** A sum's span outweighs this many keys. All spans together must stay well below a total's degree. */
+    private static final int LEAD_OF_SPAN = 8;
+
+    private static final int MAX_SPANS = 24;
+
     private final DuckDbSyntaxService syntax;
     private final ColumnLineage lineage;
     private final Schema schema;
     private final JsonNode whole;
     private final Map<ColumnLineage.Input, Growth> ofInputs = new IdentityHashMap<>();
+
+    /** Each set of a source's windows that some sum is over. */
+    private final List<List<JsonNode>> spans = new ArrayList<>();
+
+    private boolean areSpansReversed;
 
     QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage, Schema schema, JsonNode whole) {
         this.schema = schema;
@@ -67,7 +79,46 @@ final class QueryGrowth {
 
     /** Whether the query can have a row only for want of records. */
     boolean hasUpperLimit() {
-        return hasUpperLimit(whole);
+        if (hasUpperLimit(whole) || spans.size() > MAX_SPANS) {
+            return true;
+        }
+        areSpansReversed = true;
+        ofInputs.clear();
+        return spans.size() > 1 && hasUpperLimit(whole);
+    }
+
+    /**
+     * Sums over different windows of answers do not keep their ratio while an open window fills, or while a site is away. Nothing says
+     * which of them grows faster, so each order is tried.
+     */
+    private int leadOf(JsonNode sum) {
+        var span = new ArrayList<JsonNode>();
+        addSpanOf(sum, span, Collections.newSetFromMap(new IdentityHashMap<>()));
+        if (span.stream().noneMatch(node -> node.path("table_name").asText().startsWith(SourceStandIns.RECORDS))) {
+            return 0;
+        }
+        Predicate<List<JsonNode>> isSame = other -> Stream.concat(span.stream(), other.stream())
+                .allMatch(node -> span.stream().anyMatch(one -> Trees.same(one, node))
+                        && other.stream().anyMatch(one -> Trees.same(one, node)));
+        if (spans.stream().noneMatch(isSame)) {
+            spans.add(span);
+        }
+        int place = Math.min(MAX_SPANS, Lists.placeWhere(spans, isSame));
+        return LEAD_OF_SPAN * (areSpansReversed ? MAX_SPANS - place : place);
+    }
+
+    /** Adds the reads that a value comes from, and the tests of a window's time on its way. */
+    private void addSpanOf(JsonNode value, List<JsonNode> span, Set<ColumnLineage.Input> seen) {
+        visit(value, node -> {
+            if (node.path("type").asText().startsWith("COMPARE_")
+                    && recordColumnsIn(node).stream().anyMatch(name -> name.startsWith("window_"))) {
+                span.add(node);
+            }
+            lineage.inputOf(node).filter(seen::add).ifPresent(input -> {
+                Optional.of(input.table()).filter(Normalizer::isRecords).ifPresent(span::add);
+                input.definitions().forEach(definition -> addSpanOf(definition.value(), span, seen));
+            });
+        });
     }
 
     private boolean hasUpperLimit(JsonNode query) {
@@ -348,7 +399,7 @@ final class QueryGrowth {
                 filter, values.isEmpty() ? Growth.of(1) : inputOf(name, call, values.getFirst()), Growth.NULL);
         if (name.matches("count(_star|_?if)?|f?sum")) {
             boolean areRowsFew = areRowsFew(call, select);
-            Growth total = first.summed(keys, areRowsFew);
+            Growth total = first.summed(keys + leadOf(call), areRowsFew);
             return areRowsFew && name.startsWith("count") && countsValues(call, select)
                     ? total.asCountOfValues()
                     : total;

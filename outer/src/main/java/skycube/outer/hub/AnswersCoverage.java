@@ -38,7 +38,7 @@ final class AnswersCoverage {
     void add(StoredWindows finals) {
         Answer sum = finals.sum();
         if (WindowCoverageSum.shortfallOf(sum).equals(WindowCoverageSum.NO_WINDOWS)) {
-            sound = sound.plus(new WindowCoverageSum(true, sum.sites(), List.of(), List.of()));
+            sound = sound.plus(WindowCoverageSum.soundPartOf(sum));
         } else {
             marked.add(finals);
         }

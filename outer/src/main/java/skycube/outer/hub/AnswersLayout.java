@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
@@ -14,9 +15,12 @@ import skycube.duckdb.TypedColumn;
 import skycube.hub.answers.stored.StoredWindows;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.SourceColumn;
+import skycube.outer.cut.SourceColumn.Role;
 import skycube.outer.cut.TableCatalog.KeyColumn;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.Trees;
+import skycube.sql.Plan;
 import skycube.sql.Row;
 
 /** The columns of {@code answers.NAME}, and where each takes its values from. */
@@ -67,6 +71,43 @@ final class AnswersLayout {
 
     Map<String, KeyColumn> keys() {
         return keys;
+    }
+
+    /** The columns of that query's table, with what a derived query must know of each. */
+    static List<SourceColumn> asSource(CutQuery cut, List<Plan> plans) {
+        var layout = new AnswersLayout(cut.columns());
+        var described = new ArrayList<SourceColumn>();
+        for (TypedColumn column : layout.columns) {
+            int place = described.size();
+            int ends = place - FIRST_OUTPUT - layout.outputs;
+            Role role = place < FIRST_OUTPUT
+                    ? (place <= WINDOW_END ? Role.TIME : Role.STATE)
+                    : ends >= 0
+                            ? (ends % 2 == 0 ? Role.LOW : Role.HIGH)
+                            : roleOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans);
+            described.add(new SourceColumn(
+                    column.name(), column.type(), role, ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place)));
+        }
+        return described;
+    }
+
+    private static Role roleOf(CutQuery.Output output, CutQuery cut, List<Plan> plans) {
+        return switch (output.bounds()) {
+            case KEY -> Role.KEY;
+            case OF_PART -> plans.get(cut.membership().part()).isTotal(output.partColumn()) ? Role.TOTAL : Role.VALUE;
+            case NONE -> Role.VALUE;
+        };
+    }
+
+    /** A row without keys or values, which has that answer's window, and the bounds of its unlisted rows. */
+    @Nullable
+    Object[] unlistedRowOf(Answer answer) {
+        Map<String, Row.Bounded> unlisted = Objects.requireNonNullElse(answer.unlisted(), Map.of());
+        List<Row.Value> values = answer.columns().stream()
+                .<Row.Value>map(name -> new Row.Bounded(
+                        null, null, unlisted.get(name) instanceof Row.Bounded bounds ? bounds.high() : null))
+                .toList();
+        return rowOf(new Row(values, true), answer);
     }
 
     /** The values for {@link #OF_THE_WINDOW}. */

@@ -37,6 +37,16 @@ import skycube.wire.QueryDefinition;
  * hub is asked for each other window, whose rows are then kept, so that every pass sees the same.
  */
 final class AnswersScan implements WindowTable.Scan {
+    /** Is told of each window that is not read from the disk. */
+    interface Listener {
+        default void onAnswer(Answer answer) {}
+
+        /** The scan goes on without that window, unless this throws. */
+        default void onExpired(UnansweredException expiry) {
+            throw expiry;
+        }
+    }
+
     /** The hub's thread looks this many up in a few milliseconds. */
     private static final int WINDOWS_PER_TURN = 512;
 
@@ -52,6 +62,7 @@ final class AnswersScan implements WindowTable.Scan {
     private final AnswersLayout layout;
     private final ScanMemory memory;
     private final QueryCutter.TableUse use;
+    private final Listener listener;
     private final AnswersCoverage coverage = new AnswersCoverage();
     private final NavigableMap<Long, List<ColumnBlock>> others = new TreeMap<>();
     private List<StoredWindows> stored = List.of();
@@ -64,13 +75,16 @@ final class AnswersScan implements WindowTable.Scan {
             StandingAnswerService standing,
             QueryDefinition query,
             AnswersLayout layout,
-            QueryCutter.TableUse use) {
+            QueryCutter.TableUse use,
+            ScanMemory memory,
+            Listener listener) {
+        this.listener = listener;
         this.hub = hub;
         this.standing = standing;
         this.query = query;
         this.layout = layout;
         this.use = use;
-        memory = standing.scanMemory();
+        this.memory = memory;
     }
 
     /** Finds the windows that start before {@code to} and before the definition's end, and have begun at that time. */
@@ -81,7 +95,10 @@ final class AnswersScan implements WindowTable.Scan {
         var archiver = new OuterFinalsArchiver(hub, standing);
         List<StoredHistory> parts = archiver.partsOf(query);
         LongList starts = findStored(parts, windows, end);
-        if (query.hasOuterSql() && pastHoursOf(starts, time) instanceof long[] hours && hours.length > 0) {
+        if (query.hasOuterSql()
+                && !parts.isEmpty()
+                && pastHoursOf(starts, time) instanceof long[] hours
+                && hours.length > 0) {
             for (long hour : hours) {
                 memory.archiving().lockInterruptibly();
                 try {
@@ -102,13 +119,17 @@ final class AnswersScan implements WindowTable.Scan {
     public BlockTable table() throws InterruptedException {
         long rows = otherRows
                 + stored.stream().mapToLong(StoredWindows::rowsExpected).sum();
-        var blocks = new AnswersBlocks(layout, stored, others);
+        AnswersBlocks blocks = blocks();
         Function<List<Integer>, Iterator<ColumnBlock>> scan =
                 rows > DuckDbPool.Limits.ROWS_OF_ONE_THREAD ? blocks::inAnyOrder : blocks::inOrder;
         if (rows * layout.columns().size() <= READ_AHEAD_VALUES) {
             scan = memory.inTurn(() -> readAhead(blocks)).orElse(scan);
         }
         return new BlockTable(use.name().schema(), use.name().name(), layout.columns(), rows, scan);
+    }
+
+    AnswersBlocks blocks() {
+        return new AnswersBlocks(layout, stored, others);
     }
 
     @Override
@@ -140,6 +161,10 @@ final class AnswersScan implements WindowTable.Scan {
     /** Returns the starts of the windows that only the hub can give. */
     private LongList findStored(List<StoredHistory> parts, WindowSeries windows, long end) {
         var starts = new LongArrayList();
+        if (parts.isEmpty() && query.isDerived()) {
+            windows.begunBy(end - 1).forEach(window -> starts.add(window.start()));
+            return starts;
+        }
         if (parts.isEmpty()) {
             throw new UnansweredException(UnansweredException.Reason.NOT_FOUND, use.name() + " has been deleted");
         }
@@ -175,19 +200,32 @@ final class AnswersScan implements WindowTable.Scan {
     }
 
     private void askHubFor(LongList starts) throws InterruptedException {
-        List<Optional<PartAnswers>> replies = hub.await(
-                0,
-                (it, now) -> HubThreadCaller.all(starts.longStream()
-                        .mapToObj(start -> read(it, start, now))
-                        .toList()));
+        List<Optional<PartAnswers>> replies = query.isDerived()
+                ? List.of()
+                : hub.await(
+                        0,
+                        (it, now) -> HubThreadCaller.all(starts.longStream()
+                                .mapToObj(start -> read(it, start, now))
+                                .toList()));
         var run = new ArrayList<Answer>();
-        for (Optional<PartAnswers> reply : replies) {
-            Answer answer = reply.isEmpty()
-                    ? null
-                    : standing.whole(query, reply.get().answers()).answer();
+        for (int place = 0; place < starts.size(); place++) {
+            Answer answer = null;
+            try {
+                answer = query.isDerived()
+                        ? ofDerived(starts.getLong(place))
+                        : replies.get(place).orElse(null) instanceof PartAnswers parts
+                                ? standing.whole(query, parts.answers()).answer()
+                                : null;
+            } catch (UnansweredException e) {
+                if (e.reason() != UnansweredException.Reason.EXPIRED) {
+                    throw e;
+                }
+                listener.onExpired(e);
+            }
             isFinal &= answer != null && answer.isFinal();
             if (answer != null) {
                 coverage.add(answer);
+                listener.onAnswer(answer);
                 if (!run.isEmpty() && !continues(run, answer)) {
                     keep(run);
                 }
@@ -195,6 +233,12 @@ final class AnswersScan implements WindowTable.Scan {
             }
         }
         keep(run);
+    }
+
+    private @Nullable Answer ofDerived(long start) throws InterruptedException {
+        return use.wantsOnlyFinals()
+                ? standing.derived().finalOf(query, start).orElse(null)
+                : standing.derived().answer(query, start, null);
     }
 
     /** Small answers of neighbouring windows share their blocks. */

@@ -6,14 +6,20 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import skycube.cube.WindowSeries;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
+import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.SlidingPanePolicy;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
 import skycube.outer.WindowTable;
+import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.SourceColumn;
+import skycube.outer.cut.SourceTable;
 import skycube.outer.cut.TableCatalog;
 import skycube.wire.QueryDefinition;
 
@@ -107,7 +113,7 @@ public final class AnswersTable implements WindowTable {
                 DefinitionPeriod period = periods.get(place);
                 WindowSeries windows = from.isPresent()
                         ? period.definition().windows().startingFrom(from.getAsLong())
-                        : keptWindows(period, fleetMillis, time);
+                        : period.keptWindows(fleetMillis, time);
                 if (windows.first() < Math.min(end, period.until())) {
                     AnswersLayout own = layouts.get(place);
                     var scan = new AnswersScan(
@@ -115,7 +121,9 @@ public final class AnswersTable implements WindowTable {
                             standing,
                             period.definition(),
                             own,
-                            use.withKeyFilter(layout.filterFor(own, use.keyFilter())));
+                            use.withKeyFilter(layout.filterFor(own, use.keyFilter())),
+                            standing.scanMemory(),
+                            new AnswersScan.Listener() {});
                     whole.add(scan, layout.placesIn(own));
                     scan.find(windows, end, period.until(), time);
                 }
@@ -127,12 +135,51 @@ public final class AnswersTable implements WindowTable {
         return whole;
     }
 
-    private static WindowSeries keptWindows(DefinitionPeriod period, long fleetMillis, long time) {
-        long keptMillis = period.keep(fleetMillis).orElse(fleetMillis);
+    /**
+     * The table as a standing query sees it. It does not see the oldest sixteenth of what is kept, up to a day, so that those windows are still there
+     * when a late site lets its own become final.
+     */
+    SourceTable asSource() {
+        DefinitionPeriod period = periods.getLast();
         QueryDefinition query = period.definition();
-        return query.windows()
-                .endingAfter(Math.max(
-                        period.expiredBeforeEdits(fleetMillis),
-                        query.createdAt() + keptMillis > time ? 0 : time - keptMillis));
+        CompiledQuery compiled = standing.compile(query);
+        List<SourceColumn> own = compiled.asSource();
+        long fleetMillis = hub.ask(Hub::finalsKeptMillis);
+        long kept = period.keep(fleetMillis).orElse(fleetMillis);
+        return new SourceTable(
+                query.queryId(),
+                IntStream.range(0, own.size())
+                        .mapToObj(place -> new SourceColumn(
+                                own.get(place).name(),
+                                columns().get(place).type(),
+                                own.get(place).role(),
+                                own.get(place).valuePlace()))
+                        .toList(),
+                standing.locationsOf(query),
+                standing.hasUpperLimit(query),
+                kept
+                        - Math.clamp(
+                                kept / 16,
+                                Math.min(kept / 2, FinalAnswerStore.HOUR_MILLIS),
+                                24 * FinalAnswerStore.HOUR_MILLIS),
+                compiled.derived()
+                        .map(cut -> cut.sources().getFirst().anchor())
+                        .orElseGet(() -> new DerivedCut.Anchor(
+                                SlidingPanePolicy.planFor(
+                                                query, compiled.plans().getFirst())
+                                        .fingerprint(),
+                                query.windows().length(),
+                                query.windows().slide(),
+                                query.options().keepMillis().orElse(0))));
+    }
+
+    /** As {@link #catalog}, for a standing query. A reader with a condition gets only its own queries, which have that condition. */
+    static TableCatalog sources(HubThreadCaller hub, StandingAnswerService standing, ReaderScope scope) {
+        return name -> catalog(hub, standing, scope)
+                .find(name)
+                .map(AnswersTable.class::cast)
+                .filter(table -> !scope.isLimited()
+                        || table.periods.getLast().definition().owner().equals(scope.owner()))
+                .map(AnswersTable::asSource);
     }
 }

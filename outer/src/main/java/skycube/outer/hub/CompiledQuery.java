@@ -1,10 +1,13 @@
 package skycube.outer.hub;
 
 import java.util.List;
+import java.util.Optional;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.RowLocations;
+import skycube.outer.cut.SourceColumn;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
 
@@ -13,7 +16,8 @@ import skycube.wire.QueryDefinition;
  *
  * @param fingerprint it is equal for queries whose outer SQL gives the same rows for a window, and names those rows on the disk
  */
-public record CompiledQuery(QueryDefinition definition, CutQuery cut, List<Plan> plans, long fingerprint) {
+public record CompiledQuery(
+        QueryDefinition definition, CutQuery cut, List<Plan> plans, long fingerprint, Optional<DerivedCut> derived) {
     public static CompiledQuery of(Schema schema, QueryDefinition query) {
         List<Plan> plans = query.parts().stream()
                 .map(part -> Plan.compileStored(schema, part.sql()))
@@ -24,13 +28,35 @@ public record CompiledQuery(QueryDefinition definition, CutQuery cut, List<Plan>
                 plans,
                 query.cut()
                         .map(cut -> Digest.of(cut.parts() + cut.description() + cut.lookups()))
-                        .orElse(0L));
+                        .orElse(0L),
+                query.cut().flatMap(CutQueryCodec::loadDerived));
+    }
+
+    /** The cut for the window with that end. */
+    CutQuery cutAt(long end) {
+        return derived.map(own -> cut.withOuter(sql -> own.at(end, sql))).orElse(cut);
+    }
+
+    /** The columns of its {@code answers.NAME}. */
+    List<SourceColumn> asSource() {
+        return AnswersLayout.asSource(cut, plans);
+    }
+
+    boolean hidesGroupColumn() {
+        return hidesGroupColumn(cut, plans);
+    }
+
+    /** Whether its rows are known to be groups that its columns cannot all tell apart. */
+    static boolean hidesGroupColumn(CutQuery cut, List<Plan> plans) {
+        return cut.hasOuter()
+                ? cut.membership().hidesGroup()
+                : cut.keyNames().size() < plans.getFirst().groupBy().size();
     }
 
     /** As far as that can be told without a child. */
     public RowLocations locations() {
         return cut.hasOuter()
-                ? RowLocations.UNKNOWN
+                ? derived.map(DerivedCut::locations).orElse(RowLocations.UNKNOWN)
                 : RowLocations.of(plans.getFirst()).named(plans.getFirst().outputs(), cut.names());
     }
 

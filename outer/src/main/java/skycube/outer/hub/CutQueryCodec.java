@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Optional;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.DerivedCut;
+import skycube.outer.cut.QueryCutter;
 import skycube.wire.StoredQueryDecomposition;
 
 /**
@@ -23,6 +26,9 @@ final class CutQueryCodec {
 
     static final int VERSION = 3;
 
+    /** The member that has a derived query's {@link DerivedCut}. */
+    private static final String DERIVED = "derived";
+
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -30,11 +36,31 @@ final class CutQueryCodec {
 
     /** @param uploads one for each of the cut's tables */
     static StoredQueryDecomposition store(CutQuery cut, List<Long> uploads) {
-        String description = JSON.<ObjectNode>valueToTree(cut)
-                .put("version", VERSION)
-                .without(List.of("parts", "warnings"))
+        return new StoredQueryDecomposition(
+                cut.parts(), cut.hasOuter(), descriptionOf(cut).toString(), uploads);
+    }
+
+    static StoredQueryDecomposition store(QueryCutter.Derived query, List<Long> uploads) {
+        String description = descriptionOf(query.cut())
+                .set(DERIVED, JSON.valueToTree(query.sources()))
                 .toString();
-        return new StoredQueryDecomposition(cut.parts(), cut.hasOuter(), description, uploads);
+        return new StoredQueryDecomposition(
+                List.of(),
+                true,
+                description,
+                uploads,
+                query.sources().sources().stream().map(DerivedCut.Source::query).toList());
+    }
+
+    private static ObjectNode descriptionOf(CutQuery cut) {
+        return JSON.<ObjectNode>valueToTree(cut).put("version", VERSION).without(List.of("parts", "warnings"));
+    }
+
+    /** It is empty for a query over the records. */
+    static Optional<DerivedCut> loadDerived(StoredQueryDecomposition stored) {
+        return stored.sources().isEmpty()
+                ? Optional.empty()
+                : Optional.of(JSON.convertValue(read(stored, JsonNode.class).get(DERIVED), DerivedCut.class));
     }
 
     static int versionOf(StoredQueryDecomposition stored) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import skycube.cube.columns.KeyFilter;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.TableCatalog.KeyColumn;
 import skycube.outer.tree.Trees;
 
@@ -18,8 +19,7 @@ import skycube.outer.tree.Trees;
  * Columns of one name are one column if their types are equal or both numbers. Otherwise the earlier gets a name of its own.
  */
 final class HistoryLayout {
-    /** Each can hold the values of those before it. */
-    private static final List<String> NUMBERS = List.of("BIGINT", "HUGEINT", "DOUBLE");
+    private static final List<String> NUMBERS = SourceColumn.NUMBERS;
 
     private final List<TypedColumn> columns = new ArrayList<>();
 

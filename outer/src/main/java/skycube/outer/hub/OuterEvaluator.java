@@ -106,7 +106,7 @@ final class OuterEvaluator {
     }
 
     WholeAnswer answer(CompiledQuery query, List<Answer> parts) throws InterruptedException {
-        var sql = new OuterSqlRunner(query.cut(), query.plans());
+        var sql = new OuterSqlRunner(query.cutAt(parts.getFirst().window().end()), query.plans());
         if (!new CombinedPartCoverage(parts).hasOneHistory()) {
             return new WholeAnswer(sql.answer(parts.getFirst().window(), parts, OuterRows.unknown(query.cut())), true);
         }
@@ -119,6 +119,7 @@ final class OuterEvaluator {
                 rows = rows.isPresent() ? rows : Optional.of(results.put(query, parts, run(query, sql, parts, state)));
             } catch (UnansweredException e) {
                 if (state.pausedFromRows == 0
+                        || query.derived().isPresent()
                         || !state.pauses(parts.getFirst().window().start(), rowsIn(parts), nanos.getAsLong())) {
                     throw e;
                 }
@@ -174,6 +175,11 @@ final class OuterEvaluator {
                 .toList();
     }
 
+    /** Notes a failure that has come before the SQL could run, and returns it. The window's next answer takes the note back. */
+    UnansweredException suspend(QueryDefinition query, Span window, UnansweredException.Reason reason, String detail) {
+        return failure(states.get(query.id(), _ -> new State()), window, reason, detail);
+    }
+
     Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
         return Optional.ofNullable(states.getIfPresent(query.id()))
                 .filter(state -> !state.failedWindows.isEmpty())
@@ -194,6 +200,9 @@ final class OuterEvaluator {
             for (int place = 0; place < tables.size(); place++) {
                 session.load(tables.get(place)
                         .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));
+            }
+            if (parts.getFirst().rows() instanceof SourceTables sources) {
+                sources.giveTo(session);
             }
             return sql.rows(session, parts.getFirst().window(), parts);
         }

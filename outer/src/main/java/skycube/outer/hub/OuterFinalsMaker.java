@@ -68,7 +68,11 @@ public final class OuterFinalsMaker {
                 updateIndex();
                 for (NewFinal next : batch) {
                     for (CompiledQuery query : byPlan.getOrDefault(next.plan, List.of())) {
-                        make(query, next.window);
+                        if (query.derived().isPresent()) {
+                            makeDerived(query.definition(), next.window);
+                        } else {
+                            make(query, next.window);
+                        }
                     }
                 }
                 Thread.sleep(GATHER_MILLIS);
@@ -103,6 +107,24 @@ public final class OuterFinalsMaker {
         }
     }
 
+    /** That window of a source may have been the last that some of the query's windows waited for. They become final in their order, up to one that did not wait. */
+    private void makeDerived(QueryDefinition query, Span ofSource) throws InterruptedException {
+        try {
+            for (long start = query.windows().endingAfter(ofSource.start()).first();
+                    ;
+                    start += query.windows().slide()) {
+                Span window = query.windows().window(start);
+                if (standing.derived().stored(query, window).isPresent()
+                        ? window.end() > ofSource.end()
+                        : standing.derived().finalOf(query, start).isEmpty()) {
+                    return;
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("The next final answer of {} is left to its first reader", query.name(), e);
+        }
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private void updateIndex() {
         QueryHistories present = catalog.get();
@@ -114,11 +136,12 @@ public final class OuterFinalsMaker {
                     .map(DefinitionPeriod::definition)
                     .filter(QueryDefinition::hasOuterSql)
                     .map(standing::compile)
-                    .forEach(query -> query.plans()
-                            .forEach(plan -> byPlan.computeIfAbsent(
-                                            SlidingPanePolicy.planFor(query.definition(), plan)
-                                                    .fingerprint(),
-                                            _ -> new ArrayList<>())
+                    .forEach(query -> present.rootsOf(query.definition()).stream()
+                            .flatMap(root -> standing.compile(root.definition()).plans().stream()
+                                    .map(plan -> SlidingPanePolicy.planFor(root.definition(), plan)
+                                            .fingerprint()))
+                            .distinct()
+                            .forEach(plan -> byPlan.computeIfAbsent(plan, _ -> new ArrayList<>())
                                     .add(query)));
         }
     }

@@ -68,9 +68,9 @@ final class OuterResultCache {
         return new Window(query.fingerprint(), parts.getFirst().window());
     }
 
-    /** It is empty unless all parts are final. A hub that discards its finals may make them again over other sites, so it names their positions. */
+    /** It is empty unless all parts are final, and for a derived query, whose finals are stored whole. A hub that discards its finals may make them again over other sites, so it names their positions. */
     private static Optional<ResultStore.Address> addressOf(CompiledQuery query, List<Answer> parts) {
-        return parts.stream().allMatch(Answer::isFinal)
+        return query.derived().isEmpty() && parts.stream().allMatch(Answer::isFinal)
                 ? Optional.of(new ResultStore.Address(
                         query.plans().getFirst().fingerprint(),
                         parts.getFirst().window(),
@@ -84,9 +84,11 @@ final class OuterResultCache {
     /** A final answer's rows follow from what it covers. An open one's are known by their identity, and are not kept alive by it. */
     private static List<Object> inputsOf(List<Answer> parts) {
         return parts.stream()
-                .<Object>map(part -> part.isFinal()
-                        ? positionsOf(part)
-                        : List.of(part.sites(), part.missing(), new SameRows(part.rows())))
+                .<Object>map(part -> part.rows() instanceof SourceTables sources
+                        ? sources.fingerprint()
+                        : part.isFinal()
+                                ? positionsOf(part)
+                                : List.of(part.sites(), part.missing(), new SameRows(part.rows())))
                 .toList();
     }
 

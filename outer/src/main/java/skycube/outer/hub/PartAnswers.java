@@ -16,13 +16,18 @@ import skycube.outer.UnansweredException;
 import skycube.wire.QueryDefinition;
 
 /** What a hub has for each part of a standing query, for one window. */
-record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
+record PartAnswers(
+        QueryDefinition query,
+        List<AnswerReply> lookups,
+        @Nullable DerivedRevision derivedRevision) {
     /** It is for the hub's thread, and asks for all parts in one turn. */
     static CompletableFuture<PartAnswers> read(
             Hub hub, QueryDefinition query, long start, @Nullable String after, Now now) {
         var parts = new ArrayList<CompletableFuture<AnswerReply>>();
         String fitted = fitted(hub, query, after);
+        DerivedRevision derived;
         try {
+            derived = query.isDerived() && fitted != null ? DerivedRevision.parse(fitted) : null;
             for (QueryDefinition part : query.parts()) {
                 parts.add(hub.answerOfPart(part, start, revisionOf(parts.size(), query, fitted), now));
             }
@@ -33,7 +38,7 @@ record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
             return CompletableFuture.failedFuture(
                     new UnansweredException(UnansweredException.Reason.INVALID, String.valueOf(e.getMessage())));
         }
-        return HubThreadCaller.all(parts).thenApply(lookups -> new PartAnswers(query, lookups));
+        return HubThreadCaller.all(parts).thenApply(lookups -> new PartAnswers(query, lookups, derived));
     }
 
     /**
@@ -59,6 +64,11 @@ record PartAnswers(QueryDefinition query, List<AnswerReply> lookups) {
     static @Nullable String fitted(Hub hub, QueryDefinition query, @Nullable String whole) {
         if (whole == null || hub.historyOf(query).periods().size() < 2) {
             return whole;
+        }
+        if (query.isDerived() || DerivedRevision.isOne(whole)) {
+            return query.isDerived() && DerivedRevision.isOne(whole)
+                    ? whole
+                    : null; // Records and answers share no positions.
         }
         String[] revisions = whole.split(Pattern.quote(OuterSqlRunner.BETWEEN_REVISIONS), -1);
         return IntStream.range(0, query.parts().size())

@@ -17,10 +17,11 @@ import skycube.cube.View;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
+import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.QueryRequest;
 import skycube.hub.model.QuerySuspension;
-import skycube.hub.model.ResultStore;
 import skycube.outer.CombinedPartCoverage;
 import skycube.outer.Lookups;
 import skycube.outer.ReaderScope;
@@ -29,8 +30,10 @@ import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.RowLocations;
+import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
+import skycube.outer.tree.Trees;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
@@ -45,14 +48,12 @@ import skycube.wire.StoredQueryDecomposition;
 public final class StandingAnswerService {
     /**
      * @param stored it is empty if the sites' dialect has the whole text, and no condition is added
-     * @param mainPart the plan of the part that has the query's groups
+     * @param plans those of its parts
      */
-    public record Prepared(CutQuery cut, Optional<StoredQueryDecomposition> stored, Plan mainPart) {
+    public record Prepared(CutQuery cut, Optional<StoredQueryDecomposition> stored, List<Plan> plans) {
         /** Whether its rows are known to be groups that its columns cannot all tell apart. */
         public boolean hidesGroupColumn() {
-            return cut.hasOuter()
-                    ? cut.membership().hidesGroup()
-                    : cut.keyNames().size() < mainPart.groupBy().size();
+            return CompiledQuery.hidesGroupColumn(cut, plans);
         }
     }
 
@@ -63,6 +64,8 @@ public final class StandingAnswerService {
 
     private static final long PAUSE_MILLIS = 100;
     private static final int COMPILED_KEPT = 20_000;
+    static final String BEHIND_REVISION =
+            "this hub has yet to make an answer that is as new as that revision; ask again, or ask the other hub";
 
     private final Supplier<Schema> schema;
     private final HubThreadCaller hub;
@@ -72,6 +75,7 @@ public final class StandingAnswerService {
     private final OutdatedPartRenewer renewer;
     private final OldCutCheck oldCuts;
     private final ScanMemory scanMemory;
+    private final DerivedAnswers derived;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
@@ -87,7 +91,7 @@ public final class StandingAnswerService {
             Lookups lookups,
             DuckDbPool cutting,
             DuckDbPool running,
-            ResultStore finals,
+            DerivedResultStore finals,
             long cacheBytes) {
         this.schema = schema;
         this.hub = hub;
@@ -98,6 +102,7 @@ public final class StandingAnswerService {
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
                 running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);
+        derived = new DerivedAnswers(hub, this, evaluator, running, finals, cacheBytes / 2);
     }
 
     /** @throws SqlException if the text is refused */
@@ -106,7 +111,7 @@ public final class StandingAnswerService {
             Plan plan = Plan.compileStanding(schema.get(), sql);
             return scope.isLimited()
                     ? stored(scope.restrict(CutQuery.of(plan), schema.get()), List.of())
-                    : new Prepared(CutQuery.of(plan), Optional.empty(), plan);
+                    : new Prepared(CutQuery.of(plan), Optional.empty(), List.of(plan));
         }
         var uploads = new HashMap<TableName, Long>();
         TableCatalog catalog = name -> lookups.named(name).map(version -> {
@@ -114,6 +119,21 @@ public final class StandingAnswerService {
             return version.table();
         });
         try (DuckDbSession session = cutting.shareOf(scope.owner()).open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
+            Optional<QueryCutter.Derived> overAnswers = Trees.lower(sql).contains(AnswersTable.SCHEMA)
+                    ? QueryCutter.derived(
+                            session,
+                            schema.get(),
+                            AnswersTable.sources(hub, this, scope).or(scope.lookupsOf(catalog)),
+                            sql)
+                    : Optional.empty();
+            if (overAnswers.orElse(null) instanceof QueryCutter.Derived query) {
+                return new Prepared(
+                        query.cut(),
+                        Optional.of(CutQueryCodec.store(
+                                query,
+                                query.cut().tables().stream().map(uploads::get).toList())),
+                        List.of());
+            }
             CutQuery cut = QueryCutter.standing(
                             session,
                             schema.get(),
@@ -123,7 +143,8 @@ public final class StandingAnswerService {
                     .cut();
             if (cut.parts().isEmpty()) {
                 throw new SqlException(
-                        "a standing query must read " + schema.get().table() + "; ask this one with POST /v1/sql",
+                        "a standing query must read " + schema.get().table()
+                                + " or answers.NAME; ask this one with POST /v1/sql",
                         1,
                         1);
             }
@@ -137,10 +158,7 @@ public final class StandingAnswerService {
         List<Plan> parts = cut.parts().stream()
                 .map(part -> Plan.compile(schema.get(), part))
                 .toList();
-        return new Prepared(
-                cut,
-                Optional.of(CutQueryCodec.store(cut, uploads)),
-                parts.get(cut.membership().part()));
+        return new Prepared(cut, Optional.of(CutQueryCodec.store(cut, uploads)), parts);
     }
 
     /** Starts a child for the answers, so that their first reader need not wait for one. */
@@ -151,10 +169,7 @@ public final class StandingAnswerService {
     /** How a query was prepared when it was added. Its lookups may have changed since. */
     public Prepared preparedAs(QueryDefinition query) {
         CompiledQuery known = compile(query);
-        return new Prepared(
-                known.cut(),
-                query.cut(),
-                known.plans().get(known.cut().membership().part()));
+        return new Prepared(known.cut(), query.cut(), known.plans());
     }
 
     /** It needs no child, so the hub's thread may call it too. */
@@ -208,11 +223,12 @@ public final class StandingAnswerService {
     WholeAnswer read(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
             throws InterruptedException {
         PartAnswers parts = readParts(query, start, after);
+        if (parts.query().isDerived()) {
+            return new WholeAnswer(derived.answer(parts.query(), start, parts.derivedRevision()), false);
+        }
         WholeAnswer whole = whole(parts.query(), parts.answers());
         if (after != null && whole.isStandIn()) {
-            throw new UnansweredException(
-                    UnansweredException.Reason.NOT_YET,
-                    "this hub has yet to make an answer that is as new as that revision; ask again, or ask the other hub");
+            throw new UnansweredException(UnansweredException.Reason.NOT_YET, BEHIND_REVISION);
         }
         return whole;
     }
@@ -222,7 +238,7 @@ public final class StandingAnswerService {
         for (int tries = 1; ; tries++) {
             PartAnswers read = hub.await(0, (it, now) -> PartAnswers.read(it, query.apply(it), start, after, now));
             List<Answer> parts = read.answers();
-            if (parts.size() == 1
+            if (parts.size() <= 1
                     || tries == TRIES_FOR_ONE_POSITION
                     || !new CombinedPartCoverage(parts).awaitsReport()) {
                 return read;
@@ -239,6 +255,9 @@ public final class StandingAnswerService {
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
         return it.follow(name, from, follower, (query, start, one) -> {
             String seen = PartAnswers.fitted(it, query, after);
+            if (query.isDerived()) {
+                return derived.follow(it, query, start, seen, one, now);
+            }
             return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
                     ? new OuterFollower(this, hub, query, seen, one, it.time(now)).follow(it, start)
                     : it.followPart(query, start, seen, one);
@@ -253,6 +272,19 @@ public final class StandingAnswerService {
         }
         CompiledQuery known = compile(query);
         return evaluator.answer(known, renewer.renew(known.plans(), parts));
+    }
+
+    DerivedAnswers derived() {
+        return derived;
+    }
+
+    /** The columns that {@code answers.NAME} would have under that request. */
+    List<SourceColumn> columnsAsSource(QueryRequest request) {
+        List<Plan> plans = request.parts().stream()
+                .map(part -> Plan.compileStored(schema.get(), part))
+                .toList();
+        return AnswersLayout.asSource(
+                request.cut().map(CutQueryCodec::load).orElseGet(() -> CutQuery.of(plans.getFirst())), plans);
     }
 
     ScanMemory scanMemory() {

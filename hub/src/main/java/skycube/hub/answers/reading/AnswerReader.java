@@ -77,15 +77,6 @@ public final class AnswerReader {
                 .min();
     }
 
-    /** The start of the definition's oldest window that may not be final. It is past the definition's end if there is none. */
-    public long neededFrom(QueryDefinition definition) {
-        return sharedPlans
-                .partsOf(definition)
-                .mapToLong(LiveQueryState::neededFrom)
-                .min()
-                .orElse(definition.windows().first());
-    }
-
     public Optional<StoredHistory> storedHistory(QueryDefinition definition) {
         return sharedPlans.query(definition).map(expiry::historyOf);
     }

@@ -42,7 +42,7 @@ public final class HistoryFollower {
         this.follower = follower;
     }
 
-    /** @param neededFrom see {@link AnswerReader#neededFrom} */
+    /** @param neededFrom see {@code SharedPlans.neededFrom} */
     public boolean begin(ToLongFunction<QueryDefinition> neededFrom) {
         List<DefinitionPeriod> periods = history.get().periods();
         long unfinishedFrom = Long.MAX_VALUE;

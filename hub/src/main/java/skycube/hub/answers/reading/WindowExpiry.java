@@ -154,7 +154,7 @@ public final class WindowExpiry {
                         query -> Math.max(query.expiredBy(), query.firstWindow().end() - 1))
                 .reduce(time - finalsMillis, Math::min);
         finals.expire(time, time - wholeHoursBy, this::neededUntil);
-        if (withOwnKeep().findAny().isPresent()) {
+        if (withOwnKeep().findAny().isPresent() || finals.hasHoldBefore(time - finalsMillis)) {
             var expiredByPlan = new HashMap<Long, Long>();
             sharedPlans
                     .queries()

@@ -17,9 +17,12 @@ public final class DerivedArchiveWriter {
     private final FinalAnswerStore finals;
     private final Archive.Series series;
     private final Supplier<ArchiveDraft> newDraft;
+    private final boolean needsOwnFinal;
     private ArchiveDraft draft;
 
-    DerivedArchiveWriter(FinalAnswerStore finals, Archive.Series series, Supplier<ArchiveDraft> newDraft) {
+    DerivedArchiveWriter(
+            FinalAnswerStore finals, Archive.Series series, boolean needsOwnFinal, Supplier<ArchiveDraft> newDraft) {
+        this.needsOwnFinal = needsOwnFinal;
         this.finals = finals;
         this.series = series;
         this.newDraft = newDraft;
@@ -61,7 +64,7 @@ public final class DerivedArchiveWriter {
     }
 
     private boolean isDue(Span window) {
-        return finals.has(series.plan(), window)
+        return (!needsOwnFinal || finals.has(series.plan(), window))
                 && finals.archives().with(series, window).isEmpty();
     }
 }

@@ -3,9 +3,12 @@ package skycube.hub.answers.stored;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
@@ -13,6 +16,7 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.ResultStore;
 import skycube.hub.model.Store;
 import skycube.sql.Plan;
+import skycube.sql.Rows;
 
 /**
  * Stores what the layer above the hub has computed from final answers. Each result lies beside one of those answers, and expires with
@@ -84,6 +88,50 @@ public final class DerivedResultStore implements ResultStore {
                         .varint(blocks.size() - 1L)
                         .bytes(blocks.getFirst())
                         .toArray());
+    }
+
+    /** Stores a final that has no part of its own, with what it covers. That is its first block, and has its sites, and the names of those written off. */
+    public void putWhole(Address address, Answer answer, List<byte[]> rows) {
+        ByteWriter heading = new ByteWriter()
+                .bytes(FinalStorageFormat.summaryOf(DrainedSiteEntries.addTo(answer.sites(), answer.drained())));
+        put(
+                address,
+                Stream.concat(
+                                Stream.of(heading.list(answer.writtenOff(), heading::text)
+                                        .toArray()),
+                                rows.stream())
+                        .toList());
+    }
+
+    /** What {@link #putWhole} has stored. */
+    public Optional<Answer> getWhole(
+            Address address, Span window, String revision, List<String> columns, Function<List<byte[]>, Rows> rows) {
+        return get(address).map(blocks -> {
+            var in = new ByteReader(blocks.getFirst());
+            List<Answer.Coverage> sites =
+                    FinalStorageFormat.Heading.read(in.bytes()).sites();
+            return new Answer(
+                    window,
+                    revision,
+                    true,
+                    true,
+                    DrainedSiteEntries.coveredIn(sites),
+                    List.of(),
+                    in.list(in::text),
+                    columns,
+                    rows.apply(blocks.subList(1, blocks.size())),
+                    null,
+                    List.of(),
+                    List.of(),
+                    Map.of(),
+                    List.of(),
+                    DrainedSiteEntries.drainedIn(sites));
+        });
+    }
+
+    /** Keeps all that the address's plan has of its hour until that time. */
+    public void hold(Address address, long until) {
+        finals.hold(address.plan(), address.window(), until);
     }
 
     /** All blocks beside that answer, for the other hub: for each, the end of its key and its bytes. It is empty if there are none, or too many. */

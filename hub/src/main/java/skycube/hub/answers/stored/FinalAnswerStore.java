@@ -263,6 +263,13 @@ public final class FinalAnswerStore {
         expiry.hold(hourOf(window), plan, until);
     }
 
+    /** Whether a hold keeps an hour before that time from being deleted as a whole. */
+    public boolean hasHoldBefore(long time) {
+        return expiry.firstHeldHour()
+                .filter(hour -> (hour + 1) * HOUR_MILLIS <= time)
+                .isPresent();
+    }
+
     /** The starts of the hours in which held answers end: all of them, or those that have gained one since the last call. */
     public List<Long> takeHeldHours(boolean wantsAll) {
         return expiry.takeHeldHours(wantsAll).stream()

@@ -104,6 +104,10 @@ final class FinalsExpiry {
                 .min(Long::compare);
     }
 
+    synchronized Optional<Long> firstHeldHour() {
+        return holdsByHourAndPlan.keySet().stream().findFirst();
+    }
+
     synchronized Optional<Long> lastHour() {
         return Stream.concat(
                         hours.reversed().stream().limit(1),

@@ -57,13 +57,19 @@ public record StoredHistory(
                         .toList());
     }
 
+    /** The finals of a query over answers that rests on this plan. They are archived beside the plan's own. */
+    public StoredHistory ofReader(long reader, long expiredBy) {
+        return new StoredHistory(finals, plan, reader, true, Math.max(shownAfter, expiredBy), _ -> {}, writtenOff);
+    }
+
     public boolean writesArchives() {
         return finals.writesArchives();
     }
 
-    /** @param keys the places of the group columns among the outputs */
-    public DerivedArchiveWriter writer(long hour, int outputs, List<Integer> keys) {
-        return new DerivedArchiveWriter(finals, seriesOf(hour), () -> finals.newDraft(outputs, keys));
+    /** @param keys the places of the group columns among the outputs
+     * @param hasPlansWindows false for a query over answers, whose windows need not be the plan's */
+    public DerivedArchiveWriter writer(long hour, int outputs, List<Integer> keys, boolean hasPlansWindows) {
+        return new DerivedArchiveWriter(finals, seriesOf(hour), hasPlansWindows, () -> finals.newDraft(outputs, keys));
     }
 
     /**
@@ -234,7 +240,14 @@ public record StoredHistory(
                     .flatMap(window -> writtenOff.apply(window).stream())
                     .distinct()
                     .toList();
-            return finals.answerOf(plan, windows.getFirst(), heading, leftOut, sites -> sites);
+            Answer sum = finals.answerOf(plan, windows.getFirst(), heading, leftOut, sites -> sites);
+            // A site that some windows cover is named if another lacks it, as when they are read one by one.
+            return sum.writtenOff().equals(leftOut)
+                    ? sum
+                    : sum.withWrittenOff(windows.stream()
+                            .flatMap(window -> answerOf(window).writtenOff().stream())
+                            .distinct()
+                            .toList());
         }
 
         @Override

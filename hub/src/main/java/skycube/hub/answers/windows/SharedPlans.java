@@ -32,6 +32,7 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.BundleIndex;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubThread;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.SlidingPanePolicy;
@@ -218,6 +219,27 @@ public final class SharedPlans implements KnownViews {
                 .map(query -> query.sharedPlan().viewText())
                 .distinct()
                 .collect(Collectors.joining("; "));
+    }
+
+    /**
+     * The start of the definition's oldest window that may not be final. It is past the definition's end if there is none. A derived query's
+     * window may wait until its end, and for each earlier one that it rests on.
+     */
+    public long neededFrom(QueryDefinition definition, QueryHistories histories, long time) {
+        if (!definition.isDerived()) {
+            return partsOf(definition)
+                    .mapToLong(LiveQueryState::neededFrom)
+                    .min()
+                    .orElse(definition.windows().first());
+        }
+        long end = time + 1;
+        for (DefinitionPeriod root : histories.rootsOf(definition)) {
+            long start = neededFrom(root.definition(), histories, time);
+            end = start < root.until()
+                    ? Math.min(end, start + root.definition().windows().length())
+                    : end;
+        }
+        return definition.windows().endingAfter(end - 1).first();
     }
 
     public Stream<View> viewsOfQueries(Predicate<QueryDefinition> kind) {

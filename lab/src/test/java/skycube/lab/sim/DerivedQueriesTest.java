@@ -1,0 +1,379 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
+import skycube.hub.model.DeletionResult;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.world.SimulatedHubStore;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.TestHooks;
+import skycube.outer.UnansweredException;
+import skycube.sql.Row;
+import skycube.sql.SqlException;
+import skycube.testing.Slow;
+import skycube.wire.AlertRule;
+import skycube.wire.QueryOptions;
+
+/** Standing queries over answers, through the changes of their sources and of the fleet. */
+class DerivedQueriesTest {
+    private static final String HEALTH =
+            "SELECT domain, count(*) AS hits, countif(status >= 500) AS errors FROM requests GROUP BY domain";
+    private static final String SUMS =
+            "SELECT domain, sum(hits) AS n FROM answers.health WHERE window_end > now() - INTERVAL 1 MINUTE GROUP BY 1";
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(20, 4, 1, false, 45));
+    private final SimulatedSqlClient[] clients = new SimulatedSqlClient[2];
+
+    @Test
+    @Slow
+    void aSourceKeepsWhatItsReadersNeedAndARefusalChangesNothing() throws Exception {
+        put("health", HEALTH);
+        put("sums", SUMS);
+        client(EAST).register(rule("rule", "SELECT domain FROM answers.sums GROUP BY 1 HAVING sum(n) > 9"), false);
+        var before = List.copyOf(hubs.hub(EAST).histories().all());
+
+        assertThat(delete(WEST, "health")).isEqualTo(DeletionResult.READ_BY_ANOTHER);
+        assertRefused(request("health", HEALTH.replace("AS hits", "AS calls")), "reads the column \"hits\"");
+        assertRefused(request("health", HEALTH.replace("count(*) AS", "-count(*) AS")), "reads the column \"hits\"");
+        assertRefused(request("health", "SELECT domain, sum(n) AS hits FROM answers.sums GROUP BY 1"), "cycle");
+        assertRefused(request("sums", "SELECT domain, sum(n) AS n FROM answers.sums GROUP BY 1"), "cycle");
+        assertRefused(onDemand(request("health", HEALTH)), "cannot be on demand");
+        assertThat(hubs.hub(EAST).histories().all()).containsExactlyElementsOf(before);
+
+        assertThat(client(EAST).register(request("health", HEALTH.replace("AS errors", "AS failures")), true))
+                .isInstanceOf(RegistrationResult.Registered.class);
+        for (String name : List.of("rule", "sums", "health")) {
+            assertThat(delete(WEST, name)).isEqualTo(DeletionResult.DELETED);
+        }
+    }
+
+    @Test
+    @Slow
+    void aRuleCannotReadAQueryOnDemandEvenThroughAnother() throws Exception {
+        client(EAST).register(onDemand(request("health", HEALTH)), false);
+        put("sums", SUMS);
+
+        assertThatThrownBy(() -> client(EAST).register(rule("rule", "SELECT sum(n) FROM answers.sums"), false))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("answers.health, which is on demand");
+    }
+
+    /** The change is made that many milliseconds after the reader's request. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, true, true",
+        "60, true, true",
+        "150, true, true",
+        "400, true, true",
+        "0, false, true",
+        "150, false, true",
+        "0, true, false",
+        "150, false, false"
+    })
+    @Slow
+    void aNewReaderAndAChangeOfItsSourceAtTheOtherHubNeverBothSucceed(
+            long delay, boolean areHubsInTouch, boolean deletes) throws Exception {
+        put("health", HEALTH);
+        hubs.run(2);
+        if (!areHubsInTouch) {
+            hubs.cut(EAST, "west");
+            hubs.run(20);
+        }
+        var isChanged = new AtomicBoolean();
+        SimulatedSqlClient west = client(WEST);
+        hubs.world()
+                .timeline()
+                .after(
+                        delay,
+                        () -> west.start(() -> isChanged.set(
+                                deletes
+                                        ? west.await(0, (it, now) -> it.delete("health", OptionalLong.empty(), now))
+                                                == DeletionResult.DELETED
+                                        : succeeds(west, request("health", TwoHubs.COUNT), true))));
+
+        boolean isAdded = succeeds(client(EAST), request("sums", SUMS), false);
+        hubs.reconnect(EAST);
+
+        assertThat(isAdded && isChanged.get()).isFalse();
+        assertThat(hubs.hub(WEST).definition("sums").isPresent()).isEqualTo(isAdded);
+    }
+
+    @Test
+    @Slow
+    void anAbsentSiteIsNamedAndCostsNoReadingAndItsWindowsBecomeFinalAtItsReturn() throws Exception {
+        put("health", HEALTH);
+        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        List<Answer> followed = client(EAST).follow("total");
+        hubs.runUntil(60);
+        hubs.stopSite(1);
+        hubs.runUntil(150);
+        long early = callsInAMinute();
+        hubs.runUntil(400);
+
+        assertThat(callsInAMinute()).isLessThan(early * 5 / 4);
+        assertThat(hubs.hub(EAST).windowCounts().parked()).isGreaterThan(25);
+        assertThat(followed.getLast().missing()).containsExactly("s1");
+        hubs.world().sites().get(1).nodes().forEach(SimulatedNode::start);
+        hubs.run(120);
+        assertThat(followed.stream()
+                        .filter(Answer::isFinal)
+                        .map(answer -> answer.window().start()))
+                .doesNotHaveDuplicates()
+                .containsAll(LongStream.range(3, 50)
+                        .mapToObj(window -> at(10 * (int) window))
+                        .toList());
+        assertThat(valuesOf(client(WEST).read("total", at(390), null)))
+                .isEqualTo(valuesOf(client(WEST).askOnce("SELECT count(*) FROM requests", new Span(at(0), at(400)))));
+    }
+
+    @Test
+    @Slow
+    void aDrainAndAWriteOffLetWindowsBecomeFinalAndAreNamed() throws Exception {
+        put("health", HEALTH);
+        put("sums", SUMS);
+        long askedAt = hubs.world().timeline().now();
+        hubs.producer(2).history().onDrainAsked(askedAt, askedAt + 120_000);
+        hubs.call(EAST, (hub, now) -> hub.drain("s2", 120_000, now));
+        hubs.runUntil(200);
+        hubs.stopSite(1);
+        hubs.run(30);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(190), now));
+        hubs.run(60);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(client(hub).read("sums", at(110), null))
+                    .matches(Answer::isFinal)
+                    .extracting(Answer::drained)
+                    .isEqualTo(List.of("s2"));
+            assertThat(client(hub).read("sums", at(220), null))
+                    .matches(Answer::isFinal)
+                    .extracting(Answer::writtenOff)
+                    .isEqualTo(List.of("s1"));
+        }
+        assertThat(client(EAST)
+                        .askOnce("SELECT count(*) FROM answers.health", new Span(at(60), at(120)))
+                        .drained())
+                .containsExactly("s2");
+    }
+
+    @Test
+    @Slow
+    void aReplacedReaderKeepsItsFinalsAndItsStream() throws Exception {
+        put("health", HEALTH);
+        put("sums", SUMS);
+        List<Answer> followed = client(EAST).follow("sums");
+        hubs.runUntil(60);
+        Answer old = client(WEST).read("sums", at(30), null);
+
+        client(WEST).register(request("sums", SUMS.replace("sum(hits)", "-sum(hits)")), true);
+        hubs.runUntil(150);
+
+        assertThat(valuesOf(client(EAST).read("sums", at(30), null)))
+                .isNotEmpty()
+                .isEqualTo(valuesOf(old));
+        assertThat(followed.stream()
+                        .filter(Answer::isFinal)
+                        .map(answer -> answer.window().start()))
+                .containsSubsequence(LongStream.range(3, 14)
+                        .mapToObj(window -> at(10 * (int) window))
+                        .toList());
+        assertThat(valuesOf(client(EAST)
+                        .askOnce(
+                                "SELECT DISTINCT sign(n)::BIGINT FROM answers.sums ORDER BY 1",
+                                new Span(at(0), at(130)))))
+                .containsExactly(List.of(-1L), List.of(1L));
+    }
+
+    @Test
+    @Slow
+    void aFinalOutlivesTheWindowsThatItReadAlsoAtAnEmptiedHubAndOneThatWasNotMadeInTimeIsMarked() throws Exception {
+        hubs.keepFinalsFor(Duration.ofHours(4));
+        client(EAST).register(hourly("health", HEALTH), false);
+        client(EAST).register(hourly("total", "SELECT sum(hits) FROM answers.health"), false);
+        client(EAST).register(hourly("unread", "SELECT sum(errors) FROM answers.health"), false);
+        leapTo(3 * HOUR_MILLIS);
+        Answer made = client(EAST).read("total", at(2 * 3_600), null);
+        leapTo(6 * HOUR_MILLIS);
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(60);
+
+        assertThat(hubs.read(WEST, "health", 0)).isInstanceOf(AnswerReply.Expired.class);
+        assertThat(made.isFinal()).isTrue();
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(client(hub).read("total", at(2 * 3_600), null))
+                    .matches(Answer::isFinal)
+                    .extracting(DerivedQueriesTest::valuesOf)
+                    .isEqualTo(valuesOf(made));
+            assertThat(client(hub).read("total", at(5 * 3_600), null).isFinal()).isTrue();
+            Answer late = client(hub).read("unread", at(2 * 3_600), null);
+            assertThat(late.isFinal()).isFalse();
+            assertThat(late.sites()).isNotEmpty().allMatch(Answer.Coverage::dataLoss);
+        }
+    }
+
+    @Test
+    @Slow
+    void aRatioIsSurelyOverItsThresholdWhileSitesWithholdAFlood() throws Exception {
+        client(EAST)
+                .register(
+                        new QueryRequest("health", HEALTH, 60_000, 60_000, 2_000, true, OptionalLong.of(at(0)), "test"),
+                        false);
+        client(EAST)
+                .register(
+                        new QueryRequest("burn", """
+                SELECT domain, sum(errors) FILTER (recent) / sum(hits) FILTER (recent) AS rate
+                FROM (SELECT *, window_end > now() - INTERVAL 5 MINUTE AS recent FROM answers.health) GROUP BY 1 HAVING rate > 0.05 AND sum(hits) > 100""", 60_000, 60_000, 2_000, false, OptionalLong.of(at(0)), "test"),
+                        false);
+        IntStream.range(0, 3).forEach(site -> hubs.producer(site).setFlood(400));
+        hubs.runUntil(100);
+
+        Answer open = client(EAST).read("burn", at(60), null);
+
+        assertThat(open.exact()).isFalse();
+        assertThat(open.rows().page(0, open.rows().count())).isNotEmpty().allSatisfy(row -> {
+            assertThat(row.maybe()).isFalse();
+            assertThat(((Row.Bounded) row.values().get(1)).high().doubleValue()).isLessThan(0.5);
+        });
+    }
+
+    @Test
+    @Slow
+    void aHubThatHearsNoSiteMakesNoFinalSinceTheQueryMayHaveBeenReplaced() throws Exception {
+        client(EAST).register(hourly("health", HEALTH), false);
+        put("sums", SUMS);
+        hubs.runUntil(40);
+        hubs.cutOff(WEST);
+        client(EAST).register(request("sums", "SELECT count(*) FROM answers.health"), true);
+        hubs.runUntil(100);
+
+        assertThat(client(EAST).read("sums", at(70), null).isFinal()).isTrue();
+        assertThat(client(WEST).read("sums", at(70), null).isFinal()).isFalse();
+    }
+
+    @Test
+    @Slow
+    void aFollowerGetsEveryFinalOfAnAbsenceThatIsLongerThanItRemembers() throws Exception {
+        put("health", HEALTH);
+        client(EAST)
+                .register(
+                        new QueryRequest(
+                                "sums",
+                                "SELECT sum(hits) FROM answers.health",
+                                5_000,
+                                5_000,
+                                5_000,
+                                false,
+                                OptionalLong.empty(),
+                                "test"),
+                        false);
+        hubs.runUntil(60);
+        hubs.stopSite(1);
+        leapTo(5_400_000);
+        List<Answer> followed = client(EAST).follow("sums");
+        hubs.run(30);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(50), now));
+        hubs.run(300);
+
+        assertThat(followed.stream()
+                        .filter(Answer::isFinal)
+                        .map(answer -> answer.window().start()))
+                .containsAll(LongStream.range(12, 1_120)
+                        .mapToObj(window -> at(5 * (int) window))
+                        .toList());
+    }
+
+    private long callsInAMinute() {
+        long before = client(EAST).calls();
+        hubs.run(60);
+        return client(EAST).calls() - before;
+    }
+
+    private void leapTo(long millis) {
+        hubs.runUntil(100);
+        IntStream.range(0, 3).forEach(site -> hubs.producer(site).setQuiet(true));
+        hubs.setAllClocksOff(at(100) + millis - hubs.world().timeline().now());
+        hubs.run(120);
+    }
+
+    private static boolean succeeds(SimulatedSqlClient client, QueryRequest request, boolean replaces) {
+        try {
+            return client.register(request, replaces) instanceof RegistrationResult.Registered;
+        } catch (UnansweredException | InterruptedException _) {
+            return false;
+        }
+    }
+
+    private void assertRefused(QueryRequest replacement, String reason) {
+        assertThatThrownBy(() -> client(EAST).register(replacement, true))
+                .isInstanceOfSatisfying(
+                        UnansweredException.class,
+                        e -> assertThat(e.reason()).isEqualTo(UnansweredException.Reason.CONFLICT))
+                .hasMessageContaining(reason);
+    }
+
+    private DeletionResult delete(int at, String name) {
+        return hubs.call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now));
+    }
+
+    private void put(String name, String sql) throws InterruptedException {
+        assertThat(client(EAST).register(request(name, sql), false)).isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    private static QueryRequest request(String name, String sql) {
+        return new QueryRequest(name, sql, 10_000, 10_000, 5_000, false, OptionalLong.of(at(0)), "test");
+    }
+
+    private static QueryRequest hourly(String name, String sql) {
+        return new QueryRequest(name, sql, HOUR_MILLIS, HOUR_MILLIS, 5_000, false, OptionalLong.of(at(0)), "test");
+    }
+
+    private static QueryRequest rule(String name, String sql) {
+        return new QueryRequest(
+                name,
+                sql,
+                10_000,
+                10_000,
+                5_000,
+                false,
+                OptionalLong.empty(),
+                "test",
+                Optional.of(new AlertRule(0, new TreeMap<>())));
+    }
+
+    private static QueryRequest onDemand(QueryRequest request) {
+        return request.withOptions(new QueryOptions(true, OptionalLong.empty()));
+    }
+
+    private static List<List<Object>> valuesOf(Answer answer) {
+        return answer.rows().page(0, answer.rows().count()).stream()
+                .map(row -> row.values().stream().map(Row.Value::shown).toList())
+                .toList();
+    }
+
+    private SimulatedSqlClient client(int hub) {
+        if (clients[hub] == null || !clients[hub].isServing()) {
+            clients[hub] = new SimulatedSqlClient(hubs.world(), hub);
+        }
+        return clients[hub];
+    }
+}

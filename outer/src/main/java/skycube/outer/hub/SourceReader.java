@@ -1,0 +1,242 @@
+package skycube.outer.hub;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.cube.WindowSeries;
+import skycube.cube.columns.ColumnBlock;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.hub.Hub;
+import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.QueryHistories;
+import skycube.outer.cut.DerivedCut;
+import skycube.outer.cut.SourceColumn;
+import skycube.wire.QueryDefinition;
+
+/** Gathers what a derived query reads of its sources for one window. It is safe for any thread. */
+final class SourceReader {
+    private static final long BANDS_MILLIS = 10_000;
+
+    /**
+     * What the hub's thread has said for one read.
+     *
+     * @param endedBy see {@link Hub#endedBy}
+     * @param roots by the id of each definition of a source
+     */
+    record HubState(
+            long time,
+            long endedBy,
+            long finalsKeptMillis,
+            QueryHistories histories,
+            Map<Long, SourceChanges.Roots> roots) {}
+
+    /** @param newest those of the windows that end within the reader's own, or else of the last one */
+    record Summaries(WindowsSummary all, WindowsSummary newest) {}
+
+    /** The windows that end from that time on, up to the next band's. */
+    private record Band(long firstEnd, boolean isNeeded) {}
+
+    private final HubThreadCaller hub;
+    private final StandingAnswerService standing;
+    private final DuckDbPool pool;
+    private final SourceChanges changes;
+    private final ScanMemory memory;
+    private final MergedWindowsCache merged;
+
+    /** By their SQL. Each window of a query has its own. */
+    private final Cache<String, List<Band>> bands = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(Duration.ofMinutes(2))
+            .maximumWeight(8 << 20)
+            .weigher((String sql, List<Band> _) -> sql.length())
+            .build();
+
+    SourceReader(
+            HubThreadCaller hub,
+            StandingAnswerService standing,
+            DuckDbPool pool,
+            SourceChanges changes,
+            long memoryBytes) {
+        this.hub = hub;
+        this.standing = standing;
+        this.pool = pool;
+        this.changes = changes;
+        memory = new ScanMemory(memoryBytes);
+        merged = new MergedWindowsCache(hub, changes, this::newScan, memoryBytes);
+    }
+
+    /** It is for the hub's thread. */
+    HubState stateFor(QueryDefinition query, Hub it, Now now) {
+        var roots = new HashMap<Long, SourceChanges.Roots>();
+        query.sources().stream()
+                .flatMap(source -> it.histories().of(source).periods().stream())
+                .map(DefinitionPeriod::definition)
+                .forEach(source -> roots.put(
+                        source.id(), changes.follow(it, source, query.windows().slide())));
+        return new HubState(it.time(now), it.endedBy(now), it.finalsKeptMillis(now), it.histories(), roots);
+    }
+
+    /** Adds the rows to those tables. */
+    Summaries read(DerivedCut cut, Span window, HubState state, SourceTables tables) throws InterruptedException {
+        var summaries = new Summaries(WindowsSummary.NO_WINDOWS, WindowsSummary.NO_WINDOWS);
+        for (int number = 0; number < cut.sources().size(); number++) {
+            DerivedCut.Source source = cut.sources().get(number);
+            for (DefinitionPeriod period : state.histories().of(source.query()).periods()) {
+                var read = new DefinitionRead(source, number, period, state, tables);
+                summaries = read.addTo(summaries, cut, window);
+            }
+        }
+        return summaries;
+    }
+
+    private SourceScan newScan(DefinitionPeriod period, HubState state) {
+        return new SourceScan(hub, standing, memory, period, state);
+    }
+
+    private List<Band> bandsOf(String sql) throws InterruptedException {
+        if (bands.getIfPresent(sql) instanceof List<Band> known) {
+            return known;
+        }
+        var found = new ArrayList<Band>();
+        try (DuckDbSession session = pool.open(BANDS_MILLIS, () -> false)) {
+            List<@Nullable Object> last = List.of();
+            for (List<@Nullable Object> row : session.query(sql)) {
+                if (!row.subList(1, 3).equals(last)) {
+                    found.add(new Band((Long) requireNonNull(row.getFirst()), Objects.equals(row.get(2), true)));
+                }
+                last = row.subList(1, 3);
+            }
+        }
+        found.add(new Band(Long.MAX_VALUE, false));
+        bands.put(sql, found);
+        return found;
+    }
+
+    /** The read of one definition of a source. A window's number is its end in slides. */
+    private final class DefinitionRead {
+        private final DerivedCut.Source source;
+        private final int number;
+        private final DefinitionPeriod period;
+        private final HubState state;
+        private final SourceTables tables;
+        private final WindowSeries windows;
+        private final List<Integer> places;
+        private final boolean isOnePerGroup;
+
+        DefinitionRead(
+                DerivedCut.Source source, int number, DefinitionPeriod period, HubState state, SourceTables tables) {
+            this.source = source;
+            this.number = number;
+            this.period = period;
+            this.state = state;
+            this.tables = tables;
+            windows = period.definition().windows();
+            CompiledQuery query = standing.compile(period.definition());
+            List<SourceColumn> own = query.asSource();
+            places = source.columns().stream()
+                    .map(column -> placeIn(own, column))
+                    .toList();
+            Set<Integer> grouped =
+                    source.groupedKeys().stream().map(places::get).collect(Collectors.toSet());
+            isOnePerGroup = !source.merges().isEmpty()
+                    && !query.hidesGroupColumn()
+                    && IntStream.range(0, own.size())
+                            .allMatch(
+                                    place -> own.get(place).role() != SourceColumn.Role.KEY || grouped.contains(place));
+        }
+
+        /** A value that has no bounds in this definition is its own. */
+        private int placeIn(List<SourceColumn> own, SourceColumn wanted) {
+            SourceColumn value = source.columns().get(wanted.valuePlace());
+            int place = IntStream.range(0, own.size())
+                    .filter(at -> own.get(at).valuePlace() == at && value.canHold(own.get(at)))
+                    .findFirst()
+                    .orElse(-1);
+            return IntStream.range(0, own.size())
+                    .filter(at ->
+                            own.get(at).valuePlace() == place && own.get(at).role() == wanted.role())
+                    .findFirst()
+                    .orElse(place);
+        }
+
+        Summaries addTo(Summaries before, DerivedCut cut, Span window) throws InterruptedException {
+            long slide = windows.slide();
+            long oldest = Math.max(windows.first() + windows.length(), window.end() - source.seenMillis() + 1);
+            long lastStart = Math.min(Math.min(period.until() - 1, state.time()), window.end() - windows.length());
+            long last = Math.floorDiv(lastStart + windows.length(), slide);
+            long firstNewest = Math.min(window.start() / slide + 1, window.end() / slide);
+            WindowsSummary all = before.all();
+            WindowsSummary newest = before.newest();
+            List<Band> found = oldest > last * slide
+                    ? List.of()
+                    : bandsOf(cut.at(window.end(), source.bands()).formatted(windows.length()));
+            for (int band = 0; band + 1 < found.size(); band++) {
+                long first = Math.ceilDiv(Math.max(oldest, found.get(band).firstEnd()), slide);
+                long end = Math.min(last + 1, Math.ceilDiv(found.get(band + 1).firstEnd(), slide));
+                if (found.get(band).isNeeded()) {
+                    WindowsSummary recent = add(Math.max(first, firstNewest), end - 1);
+                    all = all.plus(add(first, Math.min(firstNewest, end) - 1)).plus(recent);
+                    newest = newest.plus(recent);
+                }
+            }
+            return new Summaries(all, newest);
+        }
+
+        private WindowsSummary add(long first, long last) throws InterruptedException {
+            if (first > last) {
+                return WindowsSummary.NO_WINDOWS;
+            }
+            Span window = windows.window(first * windows.slide() - windows.length());
+            tables.note(first);
+            return source.merges().isEmpty() ? addEachWindow(window, last) : addMerged(window, first, last);
+        }
+
+        private WindowsSummary addEachWindow(Span first, long last) throws InterruptedException {
+            SourceScan scan = tables.closing(newScan(period, state));
+            scan.find(
+                    windows.startingFrom(first.start()), last * windows.slide() - windows.length() + 1, period.until());
+            tables.addRows(number, scan.rows().rowsToRead(), places, scan.rows().blocks()::inOrder);
+            tables.addInexact(number, scan.inexact(), places, false);
+            tables.note(scan.digest());
+            return scan.summary();
+        }
+
+        private WindowsSummary addMerged(Span window, long first, long last) throws InterruptedException {
+            var subject = new MergedWindowsCache.Subject(
+                    period,
+                    source.read().stream().map(places::get).toList(),
+                    source.read().stream().map(source.merges()::get).toList(),
+                    requireNonNull(state.roots().get(period.definition().id())));
+            MergedWindowsCache.Run run = merged.get(subject, first, last, state);
+            tables.addMergedRows(
+                    number,
+                    run.merged(),
+                    source.columns().stream()
+                            .map(column -> source.read().indexOf(column.valuePlace()))
+                            .toList(),
+                    window);
+            tables.addRows(
+                    number,
+                    run.unmerged().stream().mapToLong(ColumnBlock::rows).sum(),
+                    places,
+                    SourceTables.blocksOf(run.unmerged()));
+            tables.addInexact(number, run.inexact(), places, isOnePerGroup);
+            tables.note(run.digest());
+            return run.summary();
+        }
+    }
+}

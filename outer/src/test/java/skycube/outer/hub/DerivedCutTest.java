@@ -1,0 +1,117 @@
+package skycube.outer.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import skycube.cube.Schema;
+import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.DuckDbSession;
+import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.DerivedCut;
+import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.RowLocations;
+import skycube.outer.cut.SourceTable;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+import skycube.testing.Slow;
+
+/** What the cut of a standing query over answers finds out about it. */
+class DerivedCutTest {
+    private static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(1));
+    private static final Plan HEALTH = Plan.compile(
+            Schema.CDN,
+            "SELECT site, domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors, avg(bytes) AS mean FROM requests GROUP BY site, domain");
+    private static final String RECENT = "window_end > now() - INTERVAL 5 MINUTE";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        true  | domain hits        | SELECT domain, sum(hits) FROM answers.h GROUP BY 1
+        true  | domain hits errors | SELECT domain, sum(errors) FILTER (r) / sum(hits) FROM (SELECT *, RECENT AS r FROM answers.h WHERE final) GROUP BY ALL
+        true  | hits               | SELECT sum(CASE WHEN RECENT THEN hits_high ELSE 0 END) FROM answers.h
+        true  | site domain mean   | SELECT max(mean), count(DISTINCT domain) FROM answers.h WHERE answers.h.site LIKE 'a%'
+        true  | domain hits        | SELECT k, sum(hits), max(x) FROM (VALUES ('a', 1)) v(k, x) JOIN answers.h ON k = domain GROUP BY 1
+        true  | hits errors        | SELECT (SELECT sum(hits) FROM answers.h WHERE RECENT) / (SELECT sum(errors) FROM answers.h)
+        false | hits               | SELECT sum(hits), max(hits) FROM answers.h
+        false | hits               | SELECT sum(hits), count(hits) FROM answers.h
+        false | mean               | SELECT sum(mean) FROM answers.h
+        false | hits errors        | SELECT sum(hits * errors) FROM answers.h
+        false | hits errors        | SELECT sum(hits) FROM answers.h WHERE errors > 0
+        false | hits               | SELECT sum(CASE WHEN RECENT THEN hits ELSE 1 END) FROM answers.h
+        false | hits               | SELECT sum(DISTINCT hits) FROM answers.h
+        false | hits               | SELECT sum(hits) FROM answers.h GROUP BY hour(window_start)
+        false | hits               | SELECT sum(hits) FROM answers.h WHERE window_end > window_start
+        false | hits               | SELECT sum(hits) FROM (SELECT hits FROM answers.h ORDER BY 1 LIMIT 3)
+        false | hits               | SELECT sum(hits) FROM answers.h WHERE EXISTS (SELECT 1 WHERE hits > 3)
+        false | hits               | SELECT sum(hits) FROM answers.h, range(hits::INT)
+        false | hits               | SELECT sum(hits) FROM answers.h UNION ALL SELECT hits FROM answers.h
+        false | domain hits        | SELECT sum(a.hits) FROM answers.h a JOIN answers.h b USING (domain)
+        false | site domain hits errors mean | FROM answers.h
+        """)
+    @Slow
+    void windowsAreMergedBeforehandOnlyWhereThatCannotChangeTheResult(boolean isMerged, String read, String sql)
+            throws Exception {
+        DerivedCut.Source source = cut(sql).sources().sources().getFirst();
+
+        assertThat(source.merges().isEmpty()).isNotEqualTo(isMerged);
+        assertThat(source.read().stream()
+                        .map(place -> source.columns().get(place).name()))
+                .containsExactly(read.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        false | sum(errors) > 100
+        false | sum(errors) / sum(hits) > 0.1 AND sum(errors) FILTER (RECENT) / sum(hits) FILTER (RECENT) > 0.1
+        false | sum(errors) FILTER (RECENT) > 0.1 * sum(hits) FILTER (RECENT)
+        true  | sum(hits) < 100
+        true  | sum(hits) FILTER (RECENT) < 0.5 * sum(hits) FILTER (NOT RECENT AND window_end > now() - INTERVAL 1 HOUR)
+        true  | sum(hits) FILTER (RECENT) < 0.5 * sum(hits) FILTER (NOT RECENT)
+        true  | sum(hits) FILTER (RECENT) / sum(hits) < 0.01
+        true  | sum(hits) < 0.5 * (SELECT sum(hits) FROM answers.h WHERE NOT RECENT)
+        true  | max(mean) > 100
+        """)
+    @Slow
+    void aRuleWaitsForCompleteWindowsIfAnOpenOneOrAMissingSiteCanMakeItTrue(boolean waits, String having)
+            throws Exception {
+        CutQuery cut = cut("SELECT domain FROM answers.h GROUP BY domain HAVING " + having)
+                .cut();
+
+        assertThat(cut.membership().hasUpperLimit()).isEqualTo(waits);
+    }
+
+    @Test
+    @Slow
+    void aRowGoesByItsOwnSiteIfTheSourcesRowsDo() throws Exception {
+        QueryCutter.Derived query = cut("SELECT site AS pop, sum(hits) AS n FROM answers.h GROUP BY 1");
+
+        assertThat(query.sources().locations().columns()).containsOnlyKeys("pop");
+        assertThat(query.cut().keyNames()).containsExactly("pop");
+    }
+
+    @Test
+    @Slow
+    void recordsAndAnswersCannotBeReadTogether() {
+        assertThatThrownBy(() -> cut("SELECT (SELECT count(*) FROM requests), sum(hits) FROM answers.h"))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("either records or answers");
+    }
+
+    private static QueryCutter.Derived cut(String sql) throws InterruptedException {
+        var table = new SourceTable(
+                1,
+                AnswersLayout.asSource(CutQuery.of(HEALTH), List.of(HEALTH)),
+                RowLocations.of(HEALTH),
+                false,
+                86_400_000,
+                new DerivedCut.Anchor(1, 60_000, 60_000, 0));
+        try (DuckDbSession session = POOL.open(30_000, () -> false)) {
+            return QueryCutter.derived(session, Schema.CDN, _ -> Optional.of(table), sql.replace("RECENT", RECENT))
+                    .orElseThrow();
+        }
+    }
+}
