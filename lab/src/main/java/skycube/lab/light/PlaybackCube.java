@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,15 +19,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import skycube.cube.Batch;
 import skycube.cube.PartialTotals;
 import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.ExactPercentileView;
-import skycube.cube.aggregate.SliceAccumulator;
 import skycube.cube.aggregate.SpanValues;
 import skycube.cube.aggregate.ViewLocationSpecializer;
 import skycube.lab.audit.PlayedBatch;
@@ -46,6 +42,7 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
     private final TotalledBatches reel;
     private final SiteLocation place;
     private final BatchSchedule playlist;
+    private final FloodTotals flood;
     private final Executor loader;
     private final LongSupplier clockMillis;
     private final Map<View, Kept> kept = new HashMap<>();
@@ -60,6 +57,7 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
 
     public PlaybackCube(BatchSchedule playlist, Executor loader, LongSupplier clockMillis) {
         this.playlist = playlist;
+        flood = new FloodTotals(playlist);
         reel = playlist.reel();
         place = playlist.place();
         this.loader = loader;
@@ -94,7 +92,8 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
 
     /** What a span holds as of any position, to check an answer with. */
     public PartialTotals totals(View view, Span span, long through) {
-        return total(List.of(track(view)), seconds(span, through).toArray()).getFirst();
+        return total(List.of(track(view)), seconds(span, through).toArray(), false)
+                .getFirst();
     }
 
     /** Adds each batch that it plays, floods included, to those of other cubes. The key tells equal batches. */
@@ -156,7 +155,7 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
             long[] seconds = seconds(new Span(slice, slice + Span.SLICE_MILLIS), position)
                     .filter(second -> second >= before)
                     .toArray();
-            List<PartialTotals> totals = seconds.length == 0 ? List.of() : sharedTotals(tracks, seconds);
+            List<PartialTotals> totals = seconds.length == 0 ? List.of() : sharedTotals(tracks, seconds, true);
             for (int index = 0; index < totals.size(); index++) {
                 if (totals.get(index).size() > 0) {
                     requireNonNull(byTrack.get(tracks.get(index))).put(slice, totals.get(index));
@@ -181,7 +180,8 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
                 () -> {
                     PartialTotals own = PartialTotals.empty(view.shape());
                     if (seconds.length > 0) {
-                        own.addAll(sharedTotals(List.of(track(view)), seconds).getFirst());
+                        own.addAll(sharedTotals(List.of(track(view)), seconds, false)
+                                .getFirst());
                     }
                     return own;
                 },
@@ -219,11 +219,8 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
                     .mapToObj(batch -> track.values()[batch])
                     .filter(Objects::nonNull)
                     .forEach(reader);
-            flood(second, track.floodShare())
-                    .flatMap(batch -> TotalledBatches.tally(TotalledBatches.aggregator(List.of(track)), batch)
-                            .getFirst())
-                    .ifPresent(
-                            accumulator -> reader.accept(accumulator.toChunk().values()));
+            flood.tallyAgain(
+                    second, track, (_, tally) -> reader.accept(tally.toChunk().values()));
         }
     }
 
@@ -246,43 +243,33 @@ public final class PlaybackCube implements Cube, SiteRecordSource {
         return 0;
     }
 
-    private List<PartialTotals> sharedTotals(List<TotalledBatches.Track> tracks, long[] seconds) {
+    private List<PartialTotals> sharedTotals(List<TotalledBatches.Track> tracks, long[] seconds, boolean isCut) {
         if (Arrays.stream(seconds).anyMatch(second -> playlist.floodRecords(second, 1) > 0)) {
-            return total(tracks, seconds);
+            return total(tracks, seconds, isCut);
         }
         var cut = new TotalledBatches.Cut(playlist.order(), seconds[0], seconds.length);
         return tracks.stream()
                 .map(track -> reel.shared(
-                        cut, track, () -> total(List.of(track), seconds).getFirst()))
+                        cut, track, () -> total(List.of(track), seconds, false).getFirst()))
                 .toList();
     }
 
-    private List<PartialTotals> total(List<TotalledBatches.Track> tracks, long[] seconds) {
+    private List<PartialTotals> total(List<TotalledBatches.Track> tracks, long[] seconds, boolean isCut) {
         var totals = new LinkedHashMap<TotalledBatches.Track, PartialTotals>();
         tracks.forEach(
                 track -> totals.put(track, PartialTotals.empty(track.view().shape())));
-        var byShare = tracks.stream().collect(Collectors.groupingBy(TotalledBatches.Track::floodShare));
+        BiConsumer<TotalledBatches.Track, PartialTotals> adder =
+                (track, part) -> requireNonNull(totals.get(track)).addAll(part);
         for (long second : seconds) {
             playlist.batches(second)
                     .forEach(batch -> totals.forEach((track, total) -> total.addAll(track.partials()[batch])));
-            byShare.forEach((share, alike) -> flood(second, share).ifPresent(batch -> add(batch, alike, totals)));
+            if (isCut) {
+                flood.cut(second, tracks, adder);
+            } else {
+                flood.read(second, tracks, adder);
+            }
         }
         return List.copyOf(totals.values());
-    }
-
-    private static void add(
-            Batch flood, List<TotalledBatches.Track> tracks, Map<TotalledBatches.Track, PartialTotals> totals) {
-        List<Optional<SliceAccumulator>> tallies = TotalledBatches.tally(TotalledBatches.aggregator(tracks), flood);
-        for (int index = 0; index < tracks.size(); index++) {
-            tallies.get(index)
-                    .map(SliceAccumulator::partial)
-                    .ifPresent(requireNonNull(totals.get(tracks.get(index)))::addAll);
-        }
-    }
-
-    private Optional<Batch> flood(long second, double part) {
-        int records = playlist.floodRecords(second, part);
-        return records > 0 ? Optional.of(playlist.flood(second).batch(records, 0, 1_000)) : Optional.empty();
     }
 
     /** Those of the span that have records as of a position. */
