@@ -32,6 +32,7 @@ public final class FreshnessAudit {
     private final long startMillis;
     private final Findings findings;
     private final AnswerTimes times = new AnswerTimes();
+    private final SortedMap<String, Histogram> byHub = new TreeMap<>();
     private final StalestAnswersByKill kills;
     private final Map<Integer, QueryKind> kinds = new HashMap<>();
     private final Map<Track, Progress> tracks = new HashMap<>();
@@ -121,6 +122,7 @@ public final class FreshnessAudit {
         times.print(out);
         kills.print(out);
         if (!faults.isEmpty()) {
+            byHub.forEach((hub, millis) -> print(out, "freshness at " + hub, millis));
             out.printf(
                     "%-44s %,14d%n",
                     "last fault's end to its finals, ms", Math.max(0, lastFinalAfterFaultsMillis - faultsEndMillis()));
@@ -227,6 +229,7 @@ public final class FreshnessAudit {
     private void measure(Track track, QueryKind kind, int site, List<Receipt> covered, long millis) {
         Histogram ofSite = times.followedBySite.computeIfAbsent(begun.sites().get(site), _ -> AnswerTimes.histogram());
         Histogram ofKind = times.followedByKind.computeIfAbsent(kind, _ -> AnswerTimes.histogram());
+        Histogram ofHub = byHub.computeIfAbsent(begun.hubs().get(track.hub()), _ -> AnswerTimes.histogram());
         long worstMillis = 0;
         long second = 0;
         for (Receipt receipt : covered) {
@@ -239,6 +242,7 @@ public final class FreshnessAudit {
                 times.followed.record(receipt.savedMillis() - startMillis, ageMillis);
                 ofSite.recordValue(ageMillis);
                 ofKind.recordValue(ageMillis);
+                ofHub.recordValue(ageMillis);
                 worstMillis = Math.max(worstMillis, ageMillis);
             }
         }
