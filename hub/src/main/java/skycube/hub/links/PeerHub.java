@@ -98,6 +98,15 @@ public final class PeerHub {
         return hasRoom() && congestion.hasRoom();
     }
 
+    /**
+     * Whether there is room for a small message that an answer at the other hub waits for. While that hub is behind, the relayed frames
+     * leave no {@linkplain #hasSpareRoom spare room}, however idle the link is.
+     */
+    public boolean hasRoomBesideFrames() {
+        return hasSpareRoom()
+                || (session != null && sent.unconfirmedBytes() < congestion.bytesPerSecond() * QUEUE_MILLIS / 2_000);
+    }
+
     /** Sends a message that has bulk, if there is room for it. */
     public void offer(Message message, int bytes, Now now) {
         if (session == null) {

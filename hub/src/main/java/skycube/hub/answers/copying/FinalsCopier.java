@@ -25,8 +25,9 @@ import skycube.wire.LogThrottle;
  * Copies final answers from the other hub: those that this one missed while it was away or has lost with its disk. That
  * spares the sites' thin links, and still works once the sites have let the records go.
  *
- * <p>As many copies may be under way as the other hub has lately answered requests in a second. So their number grows until
- * the link is full, and a new request then waits about a second behind the others.
+ * <p>As many copies may be under way as the other hub has lately answered requests in a second and a few turns. So their number grows until
+ * the link is full, however long a busy hub's turns are, and a new request then waits about that long behind the others. Followed
+ * windows need not wait for that growth, since the 15 s run for them.
  */
 public final class FinalsCopier {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsCopier.class);
@@ -38,7 +39,16 @@ public final class FinalsCopier {
     /** At a round trip of 300 ms, that is 6,800 small answers a second. */
     private static final int MOST_AT_ONCE = 4_096;
 
+    private static final int FOLLOWED_AT_ONCE = 1_024;
+
     private static final long RATE_MILLIS = 1_000;
+
+    /** A round trip takes up to two turns at each hub, and the other's are taken to be as long as this one's. */
+    private static final long RATE_TURNS = 6;
+
+    /** Its reply goes beside the relayed frames, while a larger one waits for spare room. */
+    private static final int SMALL_PIECE_BYTES = 16 << 10;
+
     private static final long TIMEOUT_MILLIS = 5_000;
 
     /** All copies together ask so far ahead. That is 20 MB/s at a round trip of 100 ms, and under a second of a thin link. */
@@ -88,6 +98,7 @@ public final class FinalsCopier {
     private final LogThrottle refusals = new LogThrottle();
 
     private long fleetVersion;
+    private long polledAt = Long.MAX_VALUE;
     private long repliedAt = Now.LONG_AGO;
     /** When the request was sent that was answered last. Replies come in the order of their requests. */
     private long answeredUpTo = Now.LONG_AGO;
@@ -110,7 +121,9 @@ public final class FinalsCopier {
 
     /** Returns false if it is busy, or there is no other hub to ask. */
     public boolean begin(SharedPlan sharedPlan, Span window, Urgency urgency, Now now) {
-        if (!hasRoom(urgency) || isCopying(sharedPlan, window)) {
+        boolean hasRoom =
+                hasRoom(urgency) || (peer.isUp() && copies.size() < FOLLOWED_AT_ONCE && sharedPlan.isFollowed(window));
+        if (!hasRoom || isCopying(sharedPlan, window)) {
             return false;
         }
         var copy = new Copy(sharedPlan, window);
@@ -186,7 +199,9 @@ public final class FinalsCopier {
                 .removeIf(copy -> isLost(copy, now)
                         || copy.sharedPlan.queries().isEmpty()
                         || (copy.part > 0 && isBeingAssembled(copy.sharedPlan, copy.key.window)));
-        replyTimes.removeIf(time -> now.since(time) > RATE_MILLIS);
+        long rateMillis = RATE_MILLIS + RATE_TURNS * Math.clamp(now.since(polledAt), 0, TIMEOUT_MILLIS);
+        polledAt = now.elapsed();
+        replyTimes.removeIf(time -> now.since(time) > rateMillis);
         serveRequests(now);
         return outcomes;
     }
@@ -195,9 +210,12 @@ public final class FinalsCopier {
         if (!peer.isUp()) {
             unsent.clear();
         }
-        while (!(unsent.isEmpty() && wanted.isEmpty()) && peer.hasSpareRoom()) {
+        while (!(unsent.isEmpty() && wanted.isEmpty()) && peer.hasRoomBesideFrames()) {
             if (unsent.isEmpty()) {
                 queueReply(wanted.remove());
+            }
+            if (unsent.element().bytes().length > SMALL_PIECE_BYTES && !peer.hasSpareRoom()) {
+                return;
             }
             FinalPart piece = unsent.remove();
             peer.offer(piece, piece.bytes().length, now);
