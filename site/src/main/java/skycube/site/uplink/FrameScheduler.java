@@ -204,6 +204,10 @@ final class FrameScheduler implements FrameSource {
     @Override
     public void poll(Consumer<Message> toHubs, Now now) {
         noteLogPosition(parts.cube().logPosition(), now);
+        timer.surveyIfRested(channels.active().size(), () -> pollActiveViews(toHubs, now));
+    }
+
+    private void pollActiveViews(Consumer<Message> toHubs, Now now) {
         admission.poll(channels, now);
         for (ViewReporter channel : channels.active()) {
             long view = channel.id();
@@ -289,6 +293,7 @@ final class FrameScheduler implements FrameSource {
                 return Optional.empty();
             }
             beginRound(bytesPerSecond, now);
+            timer.onCutTaken();
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         if (isOn.test(Feature.SYMBOL_STREAMS)) {
@@ -388,6 +393,7 @@ final class FrameScheduler implements FrameSource {
                 && !siblings.areSplitBy(due.all())) {
             takeCut(now);
             due.removeIf(channel -> !channel.isInCut());
+            timer.onCutTaken();
         }
     }
 
@@ -406,7 +412,9 @@ final class FrameScheduler implements FrameSource {
 
     private List<FirstReport> firstReportsOf(Stream<ViewReporter> some) {
         return some.flatMap(channel -> channel.firstReport(cut.sealedBefore()).stream())
-                .sorted(Comparator.comparingInt(FirstReport::magnitude))
+                .sorted(Comparator.comparing(
+                                (FirstReport report) -> !report.channel().isWatched())
+                        .thenComparingInt(FirstReport::magnitude))
                 .toList();
     }
 

@@ -30,7 +30,11 @@ final class WorkTimer {
     /** A smaller report takes its time mostly for other things than its cells. */
     private static final int LEAST_CELLS = 5_000;
 
+    /** After a survey of the active views, so many times as long is left to other work. */
+    private static final long SURVEY_REST_FACTOR = 4;
+
     private final LongSupplier clock;
+    private long nextSurveyAt = Long.MIN_VALUE;
     private long beganAt;
     /** What the round had taken before the present frame. */
     private long roundMillis;
@@ -62,6 +66,29 @@ final class WorkTimer {
         roundMillis = Math.min(cutAgeMillis, ROUND_MILLIS);
         roundMillisAtCut = roundMillis;
         longRoundMillis -= longRoundMillis / 4;
+    }
+
+    /**
+     * Call it after a cut within a frame. The cut's time belongs to the round, but the frame's time and the cut's age begin now. Otherwise a
+     * slow cut would leave time for only one view, and would itself be the reason for the next cut.
+     */
+    void onCutTaken() {
+        onRefreshed();
+        roundMillisAtCut = roundMillis;
+        beginFrame();
+    }
+
+    /**
+     * Runs a survey of all active views, unless that would take over a fifth of the uplink's time. A new chain has thousands, and
+     * they become idle only as they are reported. A slow survey of few views has met a pause, so the rest is a millisecond a view at most.
+     */
+    void surveyIfRested(int views, Runnable survey) {
+        long began = clock.getAsLong();
+        if (began >= nextSurveyAt) {
+            survey.run();
+            long ended = clock.getAsLong();
+            nextSurveyAt = ended + Math.min(Math.min(views, ROUND_MILLIS), SURVEY_REST_FACTOR * (ended - began));
+        }
     }
 
     /** Counts the frame so far as part of the round. */
