@@ -119,6 +119,7 @@
 - [Alerts that silence cannot resolve](decisions/alerts.md)
 - [An agenda in place of the sweep](decisions/agenda.md)
 - [An alert's wait is a run of windows](decisions/alert-runs.md)
+- [Boards, and a console for 300 sites](decisions/boards.md)
 - [Bundles: one view for queries that differ in a constant](decisions/bundles.md)
 - [Changing a large catalog](decisions/catalog-changes.md)
 - [Changing a site's region](decisions/regions.md)
