@@ -34,7 +34,7 @@ The hubs were real, and the sites light, 277 of them twins. The times are from t
 | `--queries 3 --rate 50`, three sites cut, and 9,997 cheap queries added by HTTP, on 24 views in all | 1,156, 836, 696, 1,011 |
 
 The list of all 10,000 had 4.1 MB, and took 426 ms by itself. The hub now searches, sorts and cuts it, so the first screen fetches 216 kB, of which the status is 167.
-A hub that is busy with 10,000 views was not tried. The board's totals and lists came from 297 sites within 14 s. Its charts stayed empty with light sites, so none has been seen at that size.
+A hub that is busy with 10,000 views was not tried. The board's totals and lists came from 297 sites within 14 s. Its charts stayed empty, since light sites total every record under the time 0. So none has been seen at that size.
 
 ## What went wrong
 
