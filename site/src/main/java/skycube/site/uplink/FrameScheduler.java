@@ -357,6 +357,7 @@ final class FrameScheduler implements FrameSource {
                     Math.min(Math.min(due.fairBytes(), openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
             ViewReporter channel = due.takeNext();
             channel.onHubWait(hubWaitMillis);
+            channel.spreadAmong(channels.all().size());
             channel.refresh(cut, cutAt, withinCredit(bytes), draft, now);
             channels.onRefreshed(channel, now);
         }

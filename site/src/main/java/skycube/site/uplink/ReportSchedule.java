@@ -38,6 +38,12 @@ final class ReportSchedule {
 
     private static final long JITTER_MILLIS = 100;
 
+    /** A seal usually comes 2 s after its window's end, which is in time for the usual beat and for two before it. */
+    private static final int MOST_SEAL_BEATS = 3;
+
+    /** Views that are reported together cost fewer bytes, so up to this many share a beat. */
+    private static final int VIEWS_IN_BEAT = 400;
+
     /** By the length of the windows, when a hub last said that it awaits replies. */
     private final Map<Long, Long> awaitedAt = new HashMap<>();
 
@@ -63,6 +69,12 @@ final class ReportSchedule {
     /** An unwatched view counts its intervals from the last check that found a seal, so that a seal costs no report of its own. */
     private long unwatchedPhaseMillis = PHASE_MILLIS;
 
+    /** How long before the moments of its refresh it also looks for a seal. See {@link #spread}. */
+    private long sealLeadMillis;
+
+    /** Whether it is a part of a query whose other parts must be reported from the same cut. */
+    private boolean hasSiblings;
+
     private long lastWorkMillis;
     /** The shortest interval that its work allows, in whole seconds. */
     private long affordableMillis;
@@ -86,6 +98,7 @@ final class ReportSchedule {
         unwatchedDemands = unwatched;
         pace = Collections.min(demands.stream().map(ViewDemand::pace).toList());
         sealCheckMillis = shortestRefreshOf(demands);
+        hasSiblings = demands.stream().anyMatch(demand -> demand.partOf().isPresent());
         refreshEvery(shortestRefreshOf(watched));
         if (wakes) {
             isWoken = true;
@@ -118,9 +131,22 @@ final class ReportSchedule {
         if (unwatchedDemands > 0 && end < now.wall() + intervalMillis) {
             long waitMillis = Math.max(0, end - now.wall());
             long everyMillis = Math.max(sealCheckMillis, Math.max(affordableMillis, bearableMillis));
-            sealCheckAt =
-                    nextBeat(everyMillis, PHASE_MILLIS, new Now(now.elapsed() + waitMillis, now.wall() + waitMillis));
+            var ended = new Now(now.elapsed() + waitMillis, now.wall() + waitMillis);
+            sealCheckAt = Math.min(
+                    nextBeat(everyMillis, PHASE_MILLIS, ended),
+                    nextBeat(everyMillis, PHASE_MILLIS - sealLeadMillis, ended));
         }
+    }
+
+    /**
+     * Keeps thousands of unwatched views from being reported in the same second, which would hold up the watched ones at the hubs. Some
+     * look for their seals a second or two early, and count their intervals from there. A view has the same beat at all sites.
+     *
+     * @param views how many the site has
+     */
+    void spread(long view, int views) {
+        int beats = isWatched() || hasSiblings ? 1 : Math.clamp(Math.ceilDiv(views, VIEWS_IN_BEAT), 1, MOST_SEAL_BEATS);
+        sealLeadMillis = 1_000L * Math.floorMod(view, beats);
     }
 
     /** Makes a report due if the awaited seal has come. Call it with every cut. */

@@ -81,6 +81,11 @@ final class ViewReporter {
         cadence.onHubWait(millis);
     }
 
+    /** See {@link ReportSchedule#spread}. */
+    void spreadAmong(int views) {
+        cadence.spread(idOnLink, views);
+    }
+
     long dueAt() {
         return cadence.dueAt();
     }

@@ -17,6 +17,9 @@ public final class EvaluationPolicy {
     /** By this long after a window's end, a site with the usual lateness and refresh has reported its seal. */
     private static final long SEALS_MILLIS = 7_000;
 
+    /** A window that nobody reads rests this many times as long as frames wait, so its evaluations are the first to give way. */
+    private static final long UNREAD_REST_FACTOR = 16;
+
     private final SyncedWindows ledger;
     private final SiteChangeDetector siteChanges;
     private long frameWaitMillis;
@@ -64,10 +67,7 @@ public final class EvaluationPolicy {
     /** Until it is sealed, a window is revised no more often than frames wait. That leaves a hub which is behind the time to catch up. */
     public long dueAt(PendingAnswer pending, Urgency urgency, HubKnowledge hub) {
         long dueAt = pending.schedule().dueAt(urgency);
-        long longest = pending.isWatched(hub.now())
-                ? FreshnessBudget.EVALUATION_GAP_MILLIS
-                : FreshnessBudget.REPORT_GAP_MILLIS;
-        long restedAt = pending.schedule().evaluatedAt() + Math.min(frameWaitMillis, longest);
+        long restedAt = pending.schedule().evaluatedAt() + restMillisOf(pending, hub);
         boolean mayRest = restedAt > dueAt
                 && urgency != Urgency.REPLIES
                 && !pending.answer().hasReaders()
@@ -75,16 +75,26 @@ public final class EvaluationPolicy {
         return mayRest ? restedAt : dueAt;
     }
 
+    private long restMillisOf(PendingAnswer pending, HubKnowledge hub) {
+        if (pending.isWatched(hub.now())) {
+            return Math.min(frameWaitMillis, FreshnessBudget.EVALUATION_GAP_MILLIS);
+        }
+        return Math.min(
+                UNREAD_REST_FACTOR * frameWaitMillis,
+                pending.window().end() > hub.time() ? FreshnessBudget.LIMIT_MILLIS : FreshnessBudget.REPORT_GAP_MILLIS);
+    }
+
     /** The time until which a window that has ended, and that nobody reads, waits for the sites to seal it unasked. */
     public long sealsDueBy(PendingAnswer pending) {
         return pending.window().end() + SEALS_MILLIS + frameWaitMillis;
     }
 
-    /** After a change, such as a new chain or a loss of totals, a site may have to be asked for the window. Only an evaluation finds that out. */
+    /** After a change, such as a new chain or a loss of totals, a site may have to be asked for the window. It takes one evaluation to find that out. */
     private boolean areSealsComing(PendingAnswer pending, HubKnowledge hub) {
         return pending.wasSeenRunning()
                 && hub.time() < sealsDueBy(pending)
-                && hub.now().since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
+                && (hub.now().since(siteChanges.changedAt()) > FreshnessBudget.LIMIT_MILLIS
+                        || pending.schedule().evaluatedAt() > siteChanges.changedAt())
                 && !ledger.hasLostTotals(pending.windowId())
                 && awaitsSeals(pending);
     }

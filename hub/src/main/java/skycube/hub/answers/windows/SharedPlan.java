@@ -78,7 +78,7 @@ public final class SharedPlan {
     private long nextStart = Long.MIN_VALUE;
     private boolean hasOldWindowsToOpen;
 
-    /** How long an evaluation waits for the slower sites. It is at most half a refresh, so no two rounds run together. */
+    /** How long an evaluation waits for the slower sites. It is well under a refresh, so no two rounds run together. */
     private long stragglerMillis = FreshnessBudget.STRAGGLER_MILLIS;
 
     private long newFinalsFrom = Long.MAX_VALUE;
@@ -339,7 +339,7 @@ public final class SharedPlan {
         nextStart = Long.MIN_VALUE;
         queries.add(query);
         query.backlog().add(query);
-        stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() / 2);
+        stragglerMillis = Math.min(stragglerMillis, query.definition().refreshMillis() * 3 / 4);
         wake();
     }
 
