@@ -14,6 +14,8 @@ public final class ByteWriter {
     private static final VarHandle HIGHEST_FIRST =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int MAX_VARINT_BYTES = 10;
+
     private byte[] bytes;
     private int size;
 
@@ -57,13 +59,19 @@ public final class ByteWriter {
 
     /** Seven bits to a byte, lowest first. A negative number takes ten bytes. */
     public ByteWriter varint(long value) {
-        reserve(10);
+        if (size + MAX_VARINT_BYTES > bytes.length) {
+            reserve(sizeOfVarint(value));
+        }
         long rest = value;
         for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
             bytes[size++] = (byte) (rest | 0x80);
         }
         bytes[size++] = (byte) rest;
         return this;
+    }
+
+    public static int sizeOfVarint(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
     }
 
     public ByteWriter signed(long value) {

@@ -36,7 +36,18 @@ public sealed interface BlockTotals {
         }
     }
 
-    record Numbered(ViewShape shape, List<NumberedCells> byNumber) implements BlockTotals {
+    /** It has its sizes at hand, since a hub asks for them long after the tables have left its cache. */
+    record Numbered(ViewShape shape, List<NumberedCells> byNumber, long cells, long heapBytes) implements BlockTotals {
+        public static Numbered of(ViewShape shape, List<NumberedCells> tables) {
+            long cells = 0;
+            long bytes = 0;
+            for (NumberedCells table : tables) {
+                cells += table.size();
+                bytes += table.heapBytes();
+            }
+            return new Numbered(shape, List.copyOf(tables), cells, bytes);
+        }
+
         @Override
         public PartialTotals byName() {
             PartialTotals totals = PartialTotals.empty(shape);
@@ -49,24 +60,6 @@ public sealed interface BlockTotals {
                                         : totals.histograms().get(histogram));
             }
             return totals;
-        }
-
-        @Override
-        public long cells() {
-            long cells = 0;
-            for (NumberedCells table : byNumber) {
-                cells += table.size();
-            }
-            return cells;
-        }
-
-        @Override
-        public long heapBytes() {
-            long bytes = 0;
-            for (NumberedCells table : byNumber) {
-                bytes += table.heapBytes();
-            }
-            return bytes;
         }
     }
 }

@@ -11,6 +11,11 @@ public record RelativeCap(int measure, ProportionalLimit proportion) {
     /** Covers the rounding of doubles. */
     public static final double SLACK = 1e-9;
 
+    /** The most that a group of that size withholds. */
+    long of(long size) {
+        return (long) (proportion.of(size) * (1 + SLACK));
+    }
+
     public boolean limitsGrowth() {
         return proportion.per() == measure;
     }

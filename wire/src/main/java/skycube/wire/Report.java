@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.KeyedTotals;
@@ -160,10 +161,24 @@ public record Report(
             long cap = caps[measure];
             for (RelativeCap relative : relativeCaps) {
                 if (relative.measure() == measure && relative.limitsGrowth()) {
-                    cap = Math.min(cap, (long) (relative.proportion().of(delivered) * (1 + RelativeCap.SLACK)));
+                    cap = Math.min(cap, relative.of(delivered));
                 }
             }
             return cap;
+        }
+
+        /** As {@link #capOf}, for many groups. */
+        public LongUnaryOperator capByDelivered(int measure) {
+            RelativeCap[] onGrowth = relativeCaps.stream()
+                    .filter(relative -> relative.measure() == measure && relative.limitsGrowth())
+                    .toArray(RelativeCap[]::new);
+            return delivered -> {
+                long cap = caps[measure];
+                for (RelativeCap relative : onGrowth) {
+                    cap = Math.min(cap, relative.of(delivered));
+                }
+                return cap;
+            };
         }
 
         /** Returns the caps on a group that has never crossed. If there is one, it has a record. */

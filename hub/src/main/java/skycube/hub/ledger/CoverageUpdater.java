@@ -22,10 +22,6 @@ final class CoverageUpdater {
         this.arrival = arrival;
     }
 
-    WindowStore.Arrival arrival() {
-        return arrival;
-    }
-
     SiteViewCoverage.Step take(SiteViewCoverage before, Report report) {
         if (latest.get(before) instanceof Taken taken && moveAlike(taken.report, report)) {
             return taken.step;
@@ -35,7 +31,7 @@ final class CoverageUpdater {
                 arrival.chain(), report, cutAt, arrival.progress().sealedBefore());
         SiteViewCoverage after =
                 own.after().equals(before) ? before : reached.computeIfAbsent(own.after(), same -> same);
-        var step = new SiteViewCoverage.Step(before, after, own.grownFrom());
+        var step = new SiteViewCoverage.Step(before, after, own.grownFrom(), own.furthestBefore());
         latest.put(before, new Taken(report, step));
         return step;
     }
@@ -44,7 +40,8 @@ final class CoverageUpdater {
         return one.position() == other.position()
                 && one.slowed() == other.slowed()
                 && one.series().equals(other.series())
-                && sealedWindows(one).equals(sealedWindows(other));
+                && ((one.statuses().isEmpty() && other.statuses().isEmpty())
+ || sealedWindows(one).equals(sealedWindows(other)));
     }
 
     private static List<Span> sealedWindows(Report report) {

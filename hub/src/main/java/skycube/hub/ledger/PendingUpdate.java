@@ -32,6 +32,7 @@ final class PendingUpdate {
     private final WindowUpdate update;
     private final ViewShape shape;
     private final SiteTotals siteTotals;
+    private final long cells;
     private final boolean voidsCaps;
     private boolean onlyAdds;
     private final List<PendingUpdateTable> tables = new ArrayList<>(2);
@@ -41,11 +42,12 @@ final class PendingUpdate {
         this.update = update;
         this.shape = shape;
         this.siteTotals = siteTotals;
+        cells = update.cells();
         for (BlockTotals block : update.blocks()) {
-            for (NumberedCells cells : block.byNumber()) {
+            for (NumberedCells table : block.byNumber()) {
                 int distribution = tables.size() % (1 + shape.distributions()) - 1;
                 tables.add(new PendingUpdateTable(
-                        cells,
+                        table,
                         distribution < 0 ? siteTotals.groups() : siteTotals.histogram(distribution),
                         distribution >= 0));
             }
@@ -114,13 +116,13 @@ final class PendingUpdate {
     }
 
     int pieces() {
-        return (int) Math.max(1, Math.ceilDiv(update.cells(), cellsInPiece()));
+        return (int) Math.max(1, Math.ceilDiv(cells, cellsInPiece()));
     }
 
     WindowTotalsFormat.Entry piece(int piece, StoredCells form) {
         var kind = form == StoredCells.PACKED ? WindowTotals.Kind.PACKED_POSTING : WindowTotals.Kind.POSTING;
-        ByteWriter out = kind.body(64 + (int) Math.min(cellsInPiece(), update.cells()) * (1 + 2 * shape.width()));
         Status status = piece == 0 ? update.status() : null;
+        ByteWriter out = kind.body((status == null ? 24 : 64) + (int) Math.min(cellsInPiece(), cells) * (1 + shape.width()));
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);
         if (status != null) {
@@ -129,9 +131,9 @@ final class PendingUpdate {
         out.varint(tables.size() / (1 + shape.distributions()));
         long first = cellsInPiece() * piece;
         for (PendingUpdateTable table : tables) {
-            int cells = table.cells.size();
-            form.write(table, Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece(), 0, cells), out);
-            first -= cells;
+            int size = table.cells.size();
+            form.write(table, Math.clamp(first, 0, size), Math.clamp(first + cellsInPiece(), 0, size), out);
+            first -= size;
         }
         return new WindowTotalsFormat.Entry(update.site(), out);
     }

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import skycube.cube.Fold;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -85,6 +87,14 @@ final class SiteUpperBounds {
                 && withheld.capOf(measure, 0) == cap) {
             for (int row = current.nextSetBit(0); row >= 0; row = current.nextSetBit(row + 1)) {
                 byGroup[(int) groups.number(row)] -= cap;
+            }
+            return;
+        }
+        if (ceilings == null && !groups.hasInherited() && withheld() instanceof Withheld withheld) {
+            LongUnaryOperator capOf = withheld.capByDelivered(measure);
+            for (int row = 0; row < groups.size(); row++) {
+                long own = groups.own(row, measure);
+                byGroup[(int) groups.number(row)] += (current.get(row) ? 0 : Fold.add(own, capOf.applyAsLong(own)) - own) - cap;
             }
             return;
         }

@@ -49,8 +49,14 @@ record SiteViewCoverage(List<Mark> marks, FrameChainId reporter, boolean slowed,
      * What a report does to a coverage.
      *
      * @param grownFrom the earliest start of a window whose coverage has grown or that is left out from now on, or the greatest long
+     * @param furthestBefore the greatest position of the earlier marks, or -1
      */
-    record Step(SiteViewCoverage before, SiteViewCoverage after, long grownFrom) {}
+    record Step(SiteViewCoverage before, SiteViewCoverage after, long grownFrom, long furthestBefore) {
+        /** Whether that position is beyond what was covered of the window. Most are beyond all marks, which then need not be read. */
+        boolean advances(Span window, long position) {
+            return position > furthestBefore || position > before.through(window);
+        }
+    }
 
     /** Whether the site reports that window less often than was asked. One that it has stopped following comes only after its seal. */
     boolean isSlowed(Span window, long sealedBefore) {
@@ -108,7 +114,9 @@ record SiteViewCoverage(List<Mark> marks, FrameChainId reporter, boolean slowed,
         var continued = new HashMap<WindowSeries, Mark>();
         var reported = new LinkedHashSet<>(report.series());
         long grownFrom = Long.MAX_VALUE;
+        long furthest = -1;
         for (Mark mark : marks) {
+            furthest = Math.max(furthest, mark.position);
             if (mark.chain.equals(chain) && reported.contains(mark.series)) {
                 continued.put(mark.series, mark);
             } else {
@@ -135,7 +143,7 @@ record SiteViewCoverage(List<Mark> marks, FrameChainId reporter, boolean slowed,
                     old == null || grows ? cutAt : old.cutAt,
                     true));
         }
-        return new Step(this, new SiteViewCoverage(List.copyOf(next), chain, report.slowed(), sealedBefore), grownFrom);
+        return new Step(this, new SiteViewCoverage(List.copyOf(next), chain, report.slowed(), sealedBefore), grownFrom, furthest);
     }
 
     /**

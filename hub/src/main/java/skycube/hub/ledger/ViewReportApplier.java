@@ -65,8 +65,8 @@ final class ViewReportApplier {
     }
 
     void add(ReportInCommit report) {
-        if (reports.isEmpty() && !report.report.blocks().isEmpty()) {
-            isSmall = report.report.blocks().getFirst().content().cells() <= FEW_CELLS;
+        if (reports.isEmpty() && !report.report().blocks().isEmpty()) {
+            isSmall = report.report().blocks().getFirst().content().cells() <= FEW_CELLS;
         }
         reports.add(report);
     }
@@ -79,7 +79,7 @@ final class ViewReportApplier {
     List<News> apply() {
         var sitesByGist = new LinkedHashMap<Gist, BitSet>();
         for (ReportInCommit filed : reports) {
-            sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site);
+            sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site());
         }
         byWindow.forEach((window, pending) -> apply(new WindowId(view, window), pending));
         var news = new ArrayList<News>(sitesByGist.size());
@@ -93,7 +93,7 @@ final class ViewReportApplier {
     }
 
     private Gist sortByWindow(ReportInCommit filed) {
-        Report report = filed.report;
+        Report report = filed.report();
         var named = new ArrayList<Span>(2);
         boolean isAllPressed = !report.statuses().isEmpty();
         for (Status status : report.statuses()) {
@@ -113,16 +113,17 @@ final class ViewReportApplier {
     }
 
     /** The report's update of that window. If it is the first that the report says of the window, the window is added to those named. */
+    @SuppressWarnings("ReferenceEquality")
     private WindowUpdate updateOf(ReportInCommit filed, Span window, @Nullable Status status, List<Span> named) {
         List<Pending> pending = byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1));
         if (pending.isEmpty() || pending.getLast().report != filed) {
             long through =
-                    status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report.position();
-            boolean advances = through > filed.step().before().through(window);
-            Arrival arrival = filed.arrival;
+                    status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report().position();
+            boolean advances = filed.step().advances(window, through);
+            Arrival arrival = filed.arrival();
             var update = new WindowUpdate(
                     arrival.site(), arrival.chain(), arrival.number(), advances, status, new ArrayList<>(1));
-            pending.add(new Pending(filed, update, filed.report.shape()));
+            pending.add(new Pending(filed, update, filed.report().shape()));
             named.add(window);
         }
         return pending.getLast().update;

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -312,23 +314,21 @@ public final class WindowStore {
 
     /** Moves each view's coverage, and hands its reports to the view's applier. */
     private List<ViewReportApplier> sortByView(List<Arrival> arrivals, ViewReportApplier.Shared shared) {
-        var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
-        var bySite = new LinkedHashMap<Integer, List<ReportInCommit>>();
+        var bySite = new LinkedHashMap<Integer, SiteReportsInCommit>();
         for (Arrival arrival : arrivals) {
-            int site = siteNumbers.of(arrival.site());
             coverage.onSealHeard(arrival.site(), arrival.progress().sealedBefore());
-            List<ReportInCommit> ofSite = bySite.computeIfAbsent(site, _ -> new ArrayList<>());
-            for (Report report : arrival.frame().reports()) {
-                var filed = new ReportInCommit(arrival, site, report, coverage.rowFor(report.view(), site));
-                ofSite.add(filed);
-                appliers.computeIfAbsent(filed.row.number, _ -> new ViewReportApplier(report.view(), shared))
-                        .add(filed);
-            }
+            bySite.computeIfAbsent(siteNumbers.of(arrival.site()), SiteReportsInCommit::new).add(arrival);
         }
-        workerPool.forEach(List.copyOf(bySite.entrySet()), site -> {
-            ReportInCommit.moveCoverage(site.getValue(), coverage);
-            coverage.save(site.getKey(), shared.changes());
+        List<SiteReportsInCommit> sites = List.copyOf(bySite.values());
+        Iterator<LongList> newViews = workerPool.map(sites, site -> site.newViews(coverage)).iterator();
+        sites.forEach(site -> newViews.next().forEach(view -> coverage.rowFor(view, site.site())));
+        workerPool.forEach(sites, site -> {
+            site.moveCoverage(coverage);
+            coverage.save(site.site(), shared.changes());
         });
+        var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
+        sites.forEach(site -> site.forEach((filed, view) ->
+                appliers.computeIfAbsent(view, _ -> new ViewReportApplier(filed.report().view(), shared)).add(filed)));
         // The largest begin first, so that no thread is left alone with one at the end.
         return appliers.values().stream()
                 .sorted(Comparator.comparing(ViewReportApplier::isSmall))

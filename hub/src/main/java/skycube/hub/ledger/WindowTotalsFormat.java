@@ -100,7 +100,11 @@ final class WindowTotalsFormat {
     }
 
     private Store.Put put(List<Entry> entries, int endOfKeys) {
-        int expectedBytes = 16;
+        // A buffer that is just full is not copied again.
+        int expectedBytes = ByteWriter.sizeOfVarint(endOfKeys - writtenKeys) - 1;
+        for (int key = writtenKeys; key < endOfKeys; key++) {
+            expectedBytes += ByteWriter.sizeOfVarint(keys.length(key)) + keys.length(key);
+        }
         for (Entry entry : entries) {
             expectedBytes += entry.site.length() + entry.body.size() + 2;
         }

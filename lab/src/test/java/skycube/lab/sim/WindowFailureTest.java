@@ -317,7 +317,7 @@ class WindowFailureTest {
         var named = new BlockTotals.Named(spoil.apply(totals));
         return !passesKeysAsChecked
                 ? named
-                : new BlockTotals.Numbered(
+                : BlockTotals.Numbered.of(
                         shape,
                         named.byNumber().stream()
                                 .map(t -> new NumberedCells(

@@ -45,7 +45,7 @@ record BlockCoder(
         } else {
             codeSteps(steps, cut, tables);
         }
-        return new BlockTotals.Numbered(shape, tables);
+        return BlockTotals.Numbered.of(shape, tables);
     }
 
     private void codeSteps(int count, @Nullable TimeSlicedBlock cut, List<NumberedCells> tables) {

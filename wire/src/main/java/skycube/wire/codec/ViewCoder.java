@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
@@ -72,15 +73,19 @@ final class ViewCoder {
     private static final int MAX_SHARED = 256;
     private static final WindowSeries NO_SERIES = new WindowSeries(0, 0, 0);
 
+    /** A longer shape or list of series is not shared, which bounds the memory of those that are. */
+    private static final int MAX_SHARED_ITEMS = 32;
+
+    /** All sites' views have a few shapes and lists of series between them, which then stay in the processor's cache and compare at once. */
+    private static final Map<ViewShape, ViewShape> SHAPES = new ConcurrentHashMap<>();
+
+    private static final Map<List<WindowSeries>, List<WindowSeries>> SERIES_LISTS = new ConcurrentHashMap<>();
+
     private final FieldCoder fields;
     private final List<Known> known = new ArrayList<>();
     private final Map<Signature, Known> bySignature = new HashMap<>();
     private @Nullable Known previous;
     private boolean wasRefresh;
-    /** Thousands of views have a few shapes and lists of series between them, which then stay in the processor's cache. */
-    private final Map<ViewShape, ViewShape> shapes = new HashMap<>();
-
-    private final Map<List<WindowSeries>, List<WindowSeries>> seriesLists = new HashMap<>();
     /** Those of the latest position. */
     private final Int2ObjectOpenHashMap<SharedTrafficVolume> peers = new Int2ObjectOpenHashMap<>();
 
@@ -98,8 +103,6 @@ final class ViewCoder {
         if (weight > MAX_WEIGHT) {
             known.clear();
             bySignature.clear();
-            shapes.clear();
-            seriesLists.clear();
             previous = null;
             weight = 0;
         }
@@ -156,16 +159,18 @@ final class ViewCoder {
         return place;
     }
 
-    private static <T> T shared(Map<T, T> known, T value) {
+    private static <T> T shared(Map<T, T> known, T value, int items) {
         if (known.size() > MAX_SHARED) {
             known.clear();
         }
-        return known.computeIfAbsent(value, _ -> value);
+        return items > MAX_SHARED_ITEMS ? value : known.computeIfAbsent(value, _ -> value);
     }
 
     private Known introduce(Report report) {
         RangeCoder coder = fields.coder();
-        var view = new Known(coder.bits(64, report.view()), shared(shapes, shape(report.shape())), ++numbers);
+        long id = coder.bits(64, report.view());
+        ViewShape shape = shape(report.shape());
+        var view = new Known(id, shared(SHAPES, shape, shape.keys().size() + shape.width()), ++numbers);
         view.place = known.size();
         view.afterRefresh = view.place + 1;
         view.afterTopUp = view.place + 1;
@@ -203,7 +208,7 @@ final class ViewCoder {
                     view.calendar = HashedBitModel.of(HashedBitModel.of(view.calendar, length), slide);
                     return new WindowSeries(length, slide, lastFirst);
                 }));
-        view.series = shared(seriesLists, view.series);
+        view.series = shared(SERIES_LISTS, view.series, view.series.size());
         weight += 8L * view.series.size();
     }
 }
