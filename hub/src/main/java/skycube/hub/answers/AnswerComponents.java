@@ -119,9 +119,19 @@ public final class AnswerComponents implements AnswerMessageListener {
         needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
         watched = new WatchedPlans(sharedPlans, links.peer().watchedViews());
         reader = new AnswerReader(sharedPlans, finals, expiry, links, clock, watched);
-        var refinement = new RefinementScheduler(orders, ledger, copies.finals(), copies.totals(), workerPool);
+        var refinement =
+                new RefinementScheduler(orders, ledger.aheadOfSync(), copies.finals(), copies.totals(), workerPool);
         scheduler = new AnswerScheduler(
-                sharedPlans, ledger, links, clock, expiry, copies.recovery(), knowledge, refinement, budget, evaluator);
+                sharedPlans,
+                ledger.aheadOfSync(),
+                links,
+                clock,
+                expiry,
+                copies.recovery(),
+                knowledge,
+                refinement,
+                budget,
+                evaluator);
     }
 
     /** Call it once, with the queries that the store has. */

@@ -1,11 +1,13 @@
 package skycube.hub.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 
 /**
- * Changes of the totals that have been made in memory. Nobody sees them before they are synced: their news comes only
- * from {@link #sync}, and {@link SyncedWindows} calls that before it reads. Any thread may use it.
+ * Changes of the totals that have been made in memory. Nobody is shown them before they are synced: {@link SyncedWindows} calls
+ * {@link #sync} before it reads. Any thread may use it.
  */
 public final class Commit {
     private enum State {
@@ -19,6 +21,8 @@ public final class Commit {
     private final AtomicWrite changes;
     private volatile State state = State.UNUSABLE;
     private List<WindowStore.News> news = List.of();
+
+    private @Nullable RuntimeException failureInBackground;
 
     Commit(Store store, AtomicWrite changes) {
         this.store = store;
@@ -54,10 +58,33 @@ public final class Commit {
         return news;
     }
 
+    /** Has another thread sync it, unless somebody needs that sooner. Returns which windows have changed. */
+    public List<WindowStore.News> syncInBackground(WorkerPool workerPool) {
+        workerPool.execute(this::syncOrKeepFailure);
+        return news;
+    }
+
+    /** As {@link #sync}, but it does nothing while the totals are being changed. */
+    synchronized void syncIfApplied() {
+        if (state == State.APPLIED || failureInBackground != null) {
+            writeOnce();
+        }
+    }
+
+    private synchronized void syncOrKeepFailure() {
+        try {
+            syncIfApplied();
+        } catch (RuntimeException failure) {
+            failureInBackground = failure;
+        }
+    }
+
     /** A failed sync is not tried again, since a disk may report success for pages that it has dropped. */
     private synchronized void writeOnce() {
         if (state == State.UNUSABLE) {
-            throw new IllegalStateException("the totals in memory have changes that are not on the disk");
+            throw failureInBackground != null
+                    ? failureInBackground
+                    : new IllegalStateException("the totals in memory have changes that are not on the disk");
         }
         if (state == State.APPLIED) {
             state = State.UNUSABLE;

@@ -41,7 +41,7 @@ final class CoverageUpdater {
                 && one.slowed() == other.slowed()
                 && one.series().equals(other.series())
                 && ((one.statuses().isEmpty() && other.statuses().isEmpty())
- || sealedWindows(one).equals(sealedWindows(other)));
+                        || sealedWindows(one).equals(sealedWindows(other)));
     }
 
     private static List<Span> sealedWindows(Report report) {

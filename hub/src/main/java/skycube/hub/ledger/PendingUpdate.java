@@ -122,7 +122,8 @@ final class PendingUpdate {
     WindowTotalsFormat.Entry piece(int piece, StoredCells form) {
         var kind = form == StoredCells.PACKED ? WindowTotals.Kind.PACKED_POSTING : WindowTotals.Kind.POSTING;
         Status status = piece == 0 ? update.status() : null;
-        ByteWriter out = kind.body((status == null ? 24 : 64) + (int) Math.min(cellsInPiece(), cells) * (1 + shape.width()));
+        ByteWriter out =
+                kind.body((status == null ? 24 : 64) + (int) Math.min(cellsInPiece(), cells) * (1 + shape.width()));
         update.chain().write(out);
         out.varint(update.frame()).flag(piece == 0 && voidsCaps).flag(status != null);
         if (status != null) {

@@ -49,7 +49,8 @@ final class SiteReportsInCommit {
 
     /** Takes the reports in order. The table must be ready for the {@link #newViews}. */
     void moveCoverage(CoverageTable table) {
-        filed = new ReportInCommit[arrivals.stream().mapToInt(one -> one.frame().reports().size()).sum()];
+        filed = new ReportInCommit
+                [arrivals.stream().mapToInt(one -> one.frame().reports().size()).sum()];
         viewNumbers.ensureCapacity(filed.length);
         for (WindowStore.Arrival arrival : arrivals) {
             var updater = new CoverageUpdater(arrival);

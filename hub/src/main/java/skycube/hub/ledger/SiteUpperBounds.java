@@ -8,13 +8,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
-import skycube.cube.Fold;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Fold;
 import skycube.cube.LargeSumConverter;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.Totals;
@@ -94,7 +94,8 @@ final class SiteUpperBounds {
             LongUnaryOperator capOf = withheld.capByDelivered(measure);
             for (int row = 0; row < groups.size(); row++) {
                 long own = groups.own(row, measure);
-                byGroup[(int) groups.number(row)] += (current.get(row) ? 0 : Fold.add(own, capOf.applyAsLong(own)) - own) - cap;
+                byGroup[(int) groups.number(row)] +=
+                        (current.get(row) ? 0 : Fold.add(own, capOf.applyAsLong(own)) - own) - cap;
             }
             return;
         }

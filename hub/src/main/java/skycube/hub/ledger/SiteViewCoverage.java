@@ -143,7 +143,11 @@ record SiteViewCoverage(List<Mark> marks, FrameChainId reporter, boolean slowed,
                     old == null || grows ? cutAt : old.cutAt,
                     true));
         }
-        return new Step(this, new SiteViewCoverage(List.copyOf(next), chain, report.slowed(), sealedBefore), grownFrom, furthest);
+        return new Step(
+                this,
+                new SiteViewCoverage(List.copyOf(next), chain, report.slowed(), sealedBefore),
+                grownFrom,
+                furthest);
     }
 
     /**

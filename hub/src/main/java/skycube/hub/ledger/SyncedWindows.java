@@ -1,12 +1,16 @@
 package skycube.hub.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.NumberedKeySet;
 import skycube.cube.ViewShape;
 import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
+import skycube.hub.model.Store;
 import skycube.wire.FrameChainId;
 
 /**
@@ -21,7 +25,8 @@ public final class SyncedWindows {
     private final HubThread thread;
     private final long maxCopyBytes;
 
-    private volatile Commit last;
+    private final AtomicReference<Commit> last;
+    private final boolean waitsForSync;
 
     SyncedWindows(
             WindowCache cache,
@@ -37,7 +42,36 @@ public final class SyncedWindows {
         this.siteNumbers = siteNumbers;
         this.thread = thread;
         this.maxCopyBytes = maxCopyBytes;
-        last = initial;
+        last = new AtomicReference<>(initial);
+        waitsForSync = true;
+    }
+
+    private SyncedWindows(SyncedWindows waiting) {
+        cache = waiting.cache;
+        coverage = waiting.coverage;
+        budget = waiting.budget;
+        siteNumbers = waiting.siteNumbers;
+        thread = waiting.thread;
+        maxCopyBytes = waiting.maxCopyBytes;
+        last = waiting.last;
+        waitsForSync = false;
+    }
+
+    /**
+     * The same totals, for work that goes on while they are being synced. It waits only for a window that it must read from the disk.
+     * Whoever uses it must call {@link #awaitSync} before a reader is given anything that was made from them.
+     */
+    public SyncedWindows aheadOfSync() {
+        return new SyncedWindows(this);
+    }
+
+    public void awaitSync() {
+        var _ = lastCommit().sync();
+    }
+
+    /** That store for the hub's other parts, whose writes must not overtake a commit that is being synced in the background. */
+    public Store behindCommits(Store store) {
+        return new OrderedStore(store, () -> lastCommit().syncIfApplied());
     }
 
     /** The numbers by which all parts of the hub know the sites. */
@@ -47,17 +81,13 @@ public final class SyncedWindows {
 
     /** Reads the window from the disk if it is not in memory. */
     public WindowSnapshot snapshotOf(WindowId id) {
-        return snapshot(id, synced().find(id));
+        return snapshot(id, find(id));
     }
 
     /** The same, but totals of another shape count as none. A site may have lied about a view before the hub knew it. */
     public WindowSnapshot snapshotOf(WindowId id, ViewShape shape) {
         return snapshot(
-                id,
-                synced().find(id) instanceof WindowTotals totals
-                                && totals.shape().equals(shape)
-                        ? totals
-                        : null);
+                id, find(id) instanceof WindowTotals totals && totals.shape().equals(shape) ? totals : null);
     }
 
     /** Empty if a snapshot would have no totals, or would have to read the disk. */
@@ -94,7 +124,7 @@ public final class SyncedWindows {
      * they are too large for any evaluation, so that no reader can have seen them.
      */
     public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
-        return Optional.ofNullable(synced().find(id)).flatMap(totals -> totals.copyOf(site, maxCopyBytes));
+        return Optional.ofNullable(find(id)).flatMap(totals -> totals.copyOf(site, maxCopyBytes));
     }
 
     /** The windows that have, or are bound to get, more groups than one may hold. */
@@ -111,21 +141,32 @@ public final class SyncedWindows {
     /** The totals are about to change, so all snapshots become outdated. Only one write may be under way at a time. */
     void onChanging(Commit next) {
         thread.check();
-        var _ = last.sync();
-        last = next;
+        awaitSync();
+        last.set(next);
     }
 
     boolean isCurrent(Commit commit) {
-        return commit == last;
+        return commit == last.get();
     }
 
     private WindowSnapshot snapshot(WindowId id, @Nullable WindowTotals totals) {
         boolean wasCleared = synced().wasCleared(id);
-        return new WindowSnapshot(this, last, id.window(), totals, coverage, coverage.of(id.view()), wasCleared);
+        return new WindowSnapshot(
+                this, lastCommit(), id.window(), totals, coverage, coverage.of(id.view()), wasCleared);
     }
 
     private WindowCache synced() {
-        var _ = last.sync();
+        if (waitsForSync) {
+            awaitSync();
+        }
         return cache;
+    }
+
+    private @Nullable WindowTotals find(WindowId id) {
+        return synced().find(id, this::awaitSync);
+    }
+
+    private Commit lastCommit() {
+        return requireNonNull(last.get());
     }
 }

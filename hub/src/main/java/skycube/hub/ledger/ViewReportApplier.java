@@ -117,8 +117,9 @@ final class ViewReportApplier {
     private WindowUpdate updateOf(ReportInCommit filed, Span window, @Nullable Status status, List<Span> named) {
         List<Pending> pending = byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1));
         if (pending.isEmpty() || pending.getLast().report != filed) {
-            long through =
-                    status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : filed.report().position();
+            long through = status != null && status.sealedAt() != Status.OPEN
+                    ? status.sealedAt()
+                    : filed.report().position();
             boolean advances = filed.step().advances(window, through);
             Arrival arrival = filed.arrival();
             var update = new WindowUpdate(

@@ -124,6 +124,12 @@ final class WindowCache {
 
     @Nullable
     WindowTotals find(WindowId id) {
+        return find(id, () -> {});
+    }
+
+    /** @param beforeLoading runs before the window is read from the disk, and sees to it that all its changes are written */
+    @Nullable
+    WindowTotals find(WindowId id, Runnable beforeLoading) {
         Slot slot = slotOf(id);
         if (slot == null) {
             return null;
@@ -137,6 +143,7 @@ final class WindowCache {
             if (slot.windowTotals instanceof WindowTotals inMemory) {
                 return inMemory;
             }
+            beforeLoading.run();
             slot.storedValues = -1;
             windowTotals = load(id, slot.shape);
             slot.windowTotals = windowTotals;

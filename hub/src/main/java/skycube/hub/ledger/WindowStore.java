@@ -1,10 +1,9 @@
 package skycube.hub.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.Comparator;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,6 @@ import skycube.wire.Frame;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.LogHistory;
-import skycube.wire.Report;
 
 /**
  * Holds every site's totals, and makes all changes to them. Reports take effect in memory first, and reach the disk as one
@@ -317,18 +315,21 @@ public final class WindowStore {
         var bySite = new LinkedHashMap<Integer, SiteReportsInCommit>();
         for (Arrival arrival : arrivals) {
             coverage.onSealHeard(arrival.site(), arrival.progress().sealedBefore());
-            bySite.computeIfAbsent(siteNumbers.of(arrival.site()), SiteReportsInCommit::new).add(arrival);
+            bySite.computeIfAbsent(siteNumbers.of(arrival.site()), SiteReportsInCommit::new)
+                    .add(arrival);
         }
         List<SiteReportsInCommit> sites = List.copyOf(bySite.values());
-        Iterator<LongList> newViews = workerPool.map(sites, site -> site.newViews(coverage)).iterator();
+        Iterator<LongList> newViews =
+                workerPool.map(sites, site -> site.newViews(coverage)).iterator();
         sites.forEach(site -> newViews.next().forEach(view -> coverage.rowFor(view, site.site())));
         workerPool.forEach(sites, site -> {
             site.moveCoverage(coverage);
             coverage.save(site.site(), shared.changes());
         });
         var appliers = new Int2ObjectLinkedOpenHashMap<ViewReportApplier>();
-        sites.forEach(site -> site.forEach((filed, view) ->
-                appliers.computeIfAbsent(view, _ -> new ViewReportApplier(filed.report().view(), shared)).add(filed)));
+        sites.forEach(site -> site.forEach((filed, view) -> appliers.computeIfAbsent(
+                        view, _ -> new ViewReportApplier(filed.report().view(), shared))
+                .add(filed)));
         // The largest begin first, so that no thread is left alone with one at the end.
         return appliers.values().stream()
                 .sorted(Comparator.comparing(ViewReportApplier::isSmall))

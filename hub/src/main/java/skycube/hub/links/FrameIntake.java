@@ -114,7 +114,7 @@ public final class FrameIntake {
         }
     }
 
-    /** Applies some of the frames that have come, a batch from each site in turn. */
+    /** Applies some of the frames that have come, a batch from each site in turn. The caller awaits their sync before its turn ends. */
     public List<WindowStore.News> receive(KnownViews views, ToIntFunction<WindowId> copies, Now now) {
         boolean hasWritten = membership.storePeersLogs();
         List<SiteReceiver> turn = withFrames.takeDecoded(now);
@@ -141,7 +141,7 @@ public final class FrameIntake {
     private List<WindowStore.News> commit(List<WindowStore.Arrival> arrivals, ToIntFunction<WindowId> copies) {
         var progress = new ArrayList<Store.Change>();
         arrivals.forEach(one -> progress.addAll(sites.logs().onFrame(one.site(), one.log(), one.progress())));
-        return windowStore.apply(arrivals, progress, copies).sync();
+        return windowStore.apply(arrivals, progress, copies).syncInBackground(workerPool);
     }
 
     private List<WindowStore.Arrival> take(SiteReceiver receiver, KnownViews views, Now now) {

@@ -61,10 +61,18 @@ public record HubDependencies(
     }
 
     public HubDependencies with(Refounding next) {
+        return with(store, next);
+    }
+
+    public HubDependencies with(Store other) {
+        return with(other, refounding);
+    }
+
+    private HubDependencies with(Store other, Refounding next) {
         return new HubDependencies(
                 layout,
                 name,
-                store,
+                other,
                 signer,
                 dialer,
                 codec,

@@ -56,6 +56,11 @@ public final class WorkerPool {
         });
     }
 
+    /** Does work in the background that has no result, and that deals with its own failures. */
+    public void execute(Runnable work) {
+        workers.execute(work);
+    }
+
     /** Does the work in the background. Its result, or its failure, comes up in a later {@link #collect}. */
     public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
         SlabPlacement.current().on(workers).execute(() -> {

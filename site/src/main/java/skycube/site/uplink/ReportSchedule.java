@@ -36,6 +36,12 @@ final class ReportSchedule {
     /** A report that waited this long for room shows that the link is congested, before any totals are left over. */
     private static final long HELD_UP_MILLIS = 3_000;
 
+    /** All sites report at the same moment, so frames wait this long even at a hub that has time to spare. */
+    private static final long USUAL_HUB_WAIT_MILLIS = 400;
+
+    /** For so many cells in its report, a view's interval grows by as much as frames wait longer than that. */
+    private static final long CELLS_PER_HUB_WAIT = 2_000;
+
     private static final long JITTER_MILLIS = 100;
 
     /** A seal usually comes 2 s after its window's end, which is in time for the usual beat and for two before it. */
@@ -201,9 +207,15 @@ final class ReportSchedule {
         lastWorkMillis = millis;
     }
 
-    /** Reports that come more often than frames wait at the hubs make no answer fresher, and keep the hubs from catching up. */
-    void onHubWait(long millis) {
-        bearableMillis = Math.min(COSTLY_MILLIS, Math.round(millis / 1e3) * 1_000);
+    /**
+     * Reports that come more often than frames wait at the hubs make no answer fresher, and keep the hubs from catching up. Large ones
+     * give way first, so that the others need not.
+     *
+     * @param cells those of the last refresh
+     */
+    void onHubWait(long millis, long cells) {
+        long forSize = Math.max(0, millis - USUAL_HUB_WAIT_MILLIS) * cells / CELLS_PER_HUB_WAIT;
+        bearableMillis = Math.min(COSTLY_MILLIS, Math.round((millis + forSize) / 1e3) * 1_000);
     }
 
     long cutAt() {

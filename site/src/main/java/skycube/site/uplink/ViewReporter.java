@@ -54,6 +54,7 @@ final class ViewReporter {
 
     private long position;
     private long wantedBytes;
+    private long refreshedCells;
 
     ViewReporter(Cube cube, long idOnLink, View view, Schema schema) {
 
@@ -78,7 +79,7 @@ final class ViewReporter {
     }
 
     void onHubWait(long millis) {
-        cadence.onHubWait(millis);
+        cadence.onHubWait(millis, refreshedCells);
     }
 
     /** See {@link ReportSchedule#spread}. */
@@ -273,6 +274,7 @@ final class ViewReporter {
             return;
         }
         long bytes = report(blocks, List.of(), maxCells, true, refreshPrice, draft, now);
+        refreshedCells = SizeEstimator.cellsIn(blocks);
         cadence.onWork(timer.frameMillis() - millisBefore);
         wantedBytes = bytes
                 + windows.outboxes().all().stream()

@@ -27,12 +27,12 @@ final class ReportScheduleTest {
     @Test
     void aViewIsReportedNoMoreOftenThanFramesWaitAtTheHubs() {
         cadence.refreshEvery(1_000);
-        cadence.onHubWait(60_000);
+        cadence.onHubWait(60_000, 0);
         cadence.onReport(false, 5_000, at(5_000));
         assertThat(firstDueFrom(5_000)).isEqualTo(10_000);
         assertThat(cadence.isSlowed()).isTrue();
 
-        cadence.onHubWait(1_200);
+        cadence.onHubWait(1_200, 0);
         cadence.onReport(false, 10_000, at(10_000));
         assertThat(firstDueFrom(10_000)).isEqualTo(11_000);
         assertThat(cadence.isSlowed()).isFalse();

@@ -49,6 +49,7 @@ public final class Evaluator {
     /** @param mergeAsks by site; present if only a merge on disk can make the answer final */
     private record Unfinished(EvaluationResult on, Optional<Map<String, Ask>> mergeAsks) {}
 
+    /** Windows are evaluated while their totals are being synced. {@link #begin} awaits that before it lets go of any result. */
     private final SyncedWindows ledger;
 
     private final WorkerPool workerPool;
@@ -80,9 +81,9 @@ public final class Evaluator {
             EvaluationBudget budget) {
 
         this.budget = budget;
-        this.sitesFinder = sitesFinder;
+        this.ledger = ledger.aheadOfSync();
+        this.sitesFinder = sitesFinder.over(this.ledger);
         planner = new SiteSteeringPlanner(ledger, orders, workerPool);
-        this.ledger = ledger;
 
         this.workerPool = workerPool;
         this.publisher = publisher;
@@ -136,8 +137,10 @@ public final class Evaluator {
         }
         lossNotes.sync();
         var summaries = new SiteSummaries(sitesFinder, hub);
-        for (Evaluation evaluation :
-                attemptEach(gatherings, Gathering::pending, one -> gather(one, summaries, hub), hub)) {
+        List<Evaluation> evaluations =
+                attemptEach(gatherings, Gathering::pending, one -> gather(one, summaries, hub), hub);
+        ledger.awaitSync();
+        for (Evaluation evaluation : evaluations) {
             evaluation.pending().onJudged(evaluation.holdOnFinal());
             if (evaluation.isCheap()) {
                 concluded.add(conclude(evaluation));

@@ -38,6 +38,10 @@ public final class WindowSitesFinder {
         this.keptFields = keptFields;
     }
 
+    WindowSitesFinder over(SyncedWindows other) {
+        return new WindowSitesFinder(other, keptFields);
+    }
+
     WindowSnapshot snapshotOf(PendingAnswer pending) {
         WindowId id = pending.windowId();
         return ledger.snapshotOf(id, pending.sharedPlan().reportedViews().shapeOf(id.view()));
