@@ -8,18 +8,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -114,12 +116,16 @@ final class WindowCache {
         now = start.elapsed();
         readIndex(INDEX.prefix(), start.wall() - IDLE_MILLIS);
         // Every site will be waiting by the time that these are first needed.
-        Iterator<WindowId> recent = slots.keySet().stream()
+        Map<Long, List<WindowId>> recentByView = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
-                .iterator();
-        for (long loaded = 0; recent.hasNext() && loaded < roomBytes(); ) {
-            loaded += find(recent.next()) instanceof WindowTotals windowTotals ? windowTotals.heapBytes() : 0;
-        }
+                .sorted()
+                .collect(Collectors.groupingBy(WindowId::view, TreeMap::new, Collectors.toList()));
+        var loaded = new AtomicLong();
+        workerPool.forEach(List.copyOf(recentByView.values()), ids -> ids.forEach(id -> {
+            if (loaded.get() < roomBytes() && find(id) instanceof WindowTotals windowTotals) {
+                loaded.addAndGet(windowTotals.heapBytes());
+            }
+        }));
     }
 
     @Nullable

@@ -57,7 +57,7 @@ final class DecodeQueue {
                                 || (receiver.decoding(decoders).isDone() && !isGathering));
     }
 
-    /** Takes out the receivers whose next batch is decoded. The caller adds them again once it has taken those frames. */
+    /** Takes out the receivers whose next batch is decoded. Call {@link #onTaken} once those frames are taken. */
     List<SiteReceiver> takeDecoded(Now now) {
         beginSome();
         isGathering = now.elapsed() < gathersUntil && bytesInHand(_ -> true) < BYTES_IN_TURN;
@@ -66,6 +66,15 @@ final class DecodeQueue {
                 .toList();
         decoded.forEach(inHand::remove);
         return decoded;
+    }
+
+    /** Takes back those receivers, and begins on their next batches at once. They would otherwise miss every other turn of a busy hub. */
+    void onTaken(List<SiteReceiver> receivers) {
+        receivers.forEach(this::addIfItHasFrames);
+        if (!receivers.isEmpty()) {
+            beginSome();
+            inHand.forEach(receiver -> receiver.decoding(decoders));
+        }
     }
 
     /**

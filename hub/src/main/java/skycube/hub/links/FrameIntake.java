@@ -122,7 +122,7 @@ public final class FrameIntake {
         List<WindowStore.Arrival> arrivals = workerPool.map(turn, receiver -> take(receiver, views, now)).stream()
                 .flatMap(List::stream)
                 .toList();
-        turn.forEach(withFrames::addIfItHasFrames);
+        withFrames.onTaken(turn);
         withFrames.onCommitted(
                 arrivals.stream().mapToLong(one -> one.frame().reports().size()).sum(), now);
         witnesses.onFrames(arrivals);

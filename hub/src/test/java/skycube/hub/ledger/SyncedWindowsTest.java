@@ -14,6 +14,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
+import skycube.hub.SteppedWorkerPool;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
@@ -62,6 +63,34 @@ final class SyncedWindowsTest {
         assertThat(news).singleElement().extracting(WindowStore.News::named).isEqualTo(Set.of(ID.window()));
         disk.losePower();
         assertThat(start().synced().snapshotOf(ID).sealedSites()).isOne();
+    }
+
+    @Test
+    void workAheadOfTheSyncSeesTheTotalsWithoutWaitingForTheDisk() {
+        var _ = applySealOf("fra");
+
+        assertThat(store.synced().aheadOfSync().snapshotOf(ID).sealedSites()).isOne();
+        assertThat(disk.get(OTHER_CHANGE.key())).isNull();
+    }
+
+    @Test
+    void aLaterWriteOfTheHubDoesNotOvertakeACommitThatIsLeftToTheBackground() {
+        var background = new SteppedWorkerPool();
+        var _ = applySealOf("fra").syncInBackground(background.workerPool());
+
+        store.synced().behindCommits(disk).write(List.of(new Store.Put(OTHER_CHANGE.key(), new byte[] {8})));
+        background.finish();
+
+        assertThat(disk.get(OTHER_CHANGE.key())).containsExactly(8);
+    }
+
+    @Test
+    void aSyncThatFailsInTheBackgroundFailsWhoeverAwaitsIt() {
+        disk.failNextSync();
+        var _ = applySealOf("fra").syncInBackground(WorkerPool.NONE);
+
+        assertThatThrownBy(store.synced()::awaitSync).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(store.synced().behindCommits(disk)::sync).isInstanceOf(UncheckedIOException.class);
     }
 
     @Test

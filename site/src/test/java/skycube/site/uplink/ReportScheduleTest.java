@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skycube.cube.Filter;
 import skycube.cube.Now;
+import skycube.cube.ReportPace;
+import skycube.cube.View;
+import skycube.cube.ViewDemand;
+import skycube.cube.WindowSeries;
 import skycube.wire.OrderMessage.Steer;
 
 final class ReportScheduleTest {
@@ -36,6 +41,57 @@ final class ReportScheduleTest {
         cadence.onReport(false, 10_000, at(10_000));
         assertThat(firstDueFrom(10_000)).isEqualTo(11_000);
         assertThat(cadence.isSlowed()).isFalse();
+    }
+
+    @Test
+    void aLargeReportIsSlowedWhileSmallOnesStillKeepTheirRefresh() {
+        cadence.refreshEvery(1_000);
+        cadence.onHubWait(800, 100);
+        cadence.onReport(false, 0, at(0));
+        assertThat(cadence.isSlowed()).isFalse();
+
+        cadence.onHubWait(800, 50_000);
+        cadence.onReport(false, 0, at(0));
+        assertThat(cadence.isSlowed()).isTrue();
+        assertThat(firstDueFrom(0)).isEqualTo(5_000);
+
+        cadence.onHubWait(300, 50_000);
+        cadence.onReport(false, 5_000, at(5_000));
+        assertThat(firstDueFrom(5_000)).isEqualTo(6_000);
+    }
+
+    @Test
+    void thousandsOfUnwatchedViewsReportASealOverThreeSecondsAndNoneLaterThanAFewWould() {
+        assertThat(LongStream.range(0, 3).map(view -> sealReportedAt(view, 100, 2_000)))
+                .containsOnly(4_850L);
+        assertThat(LongStream.range(0, 3).map(view -> sealReportedAt(view, 3_000, 2_000)))
+                .containsExactlyInAnyOrder(2_850L, 3_850L, 4_850L);
+    }
+
+    @Test
+    void anUnwatchedViewThatLookedForItsSealTooEarlyStillReportsItOnTheUsualBeat() {
+        assertThat(LongStream.range(0, 3).map(view -> sealReportedAt(view, 3_000, 4_000)))
+                .containsOnly(4_850L);
+    }
+
+    /** The times are from the window's end. The view's last report was just before that. */
+    private static long sealReportedAt(long view, int views, long sealedAt) {
+        var schedule = new ReportSchedule();
+        var count = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of());
+        schedule.demand(List.of(new ViewDemand(count, new WindowSeries(MINUTE, MINUTE, 0), 5_000, true, 0, true)
+                .withUnwatchedPace(ReportPace.SELDOM)
+                .unwatched()));
+        schedule.spread(view, views);
+        var before = new Now(MINUTE - 1_150, MINUTE - 1_150);
+        schedule.onReport(false, before.elapsed(), before);
+        schedule.awaitSeal(MINUTE, before);
+        for (long millis = 0; ; millis += 50) {
+            var now = new Now(MINUTE + millis, MINUTE + millis);
+            schedule.checkForSeal(millis >= sealedAt ? MINUTE : 0, now);
+            if (schedule.isDue(now)) {
+                return millis;
+            }
+        }
     }
 
     @Test

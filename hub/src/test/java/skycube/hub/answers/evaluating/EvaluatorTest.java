@@ -32,6 +32,7 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.HubThread;
+import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
 import skycube.sql.Plan;
 import skycube.wire.ClusterLayout;
@@ -168,6 +169,27 @@ final class EvaluatorTest {
         finishEvaluation();
 
         assertThat(((AnswerReply.Found) reply.resultNow()).answer().isFinal()).isTrue();
+    }
+
+    @Test
+    void aReaderGetsAnAnswerOnlyOnceItsTotalsWouldOutlastAPowerCut() {
+        var earlier = new Span(-60_000, 0);
+        PendingAnswer small = sharedPlan.open(earlier);
+        knowledge.setCertainty(false, true);
+        var _ = windowStore
+                .apply(List.of(SealedWindows.of(sharedPlan, earlier, 1, "d")), List.of(), _ -> 1)
+                .syncInBackground(workerPool.workerPool());
+        CompletableFuture<AnswerReply> reply = small.read(null, NOW).whenComplete((_, _) -> store.losePower());
+
+        evaluator.enqueue(small, WINDOW.end(), new Now(0, 0));
+        evaluator.evaluate(nextRound());
+
+        assertThat(((AnswerReply.Found) reply.resultNow()).answer().isFinal()).isFalse();
+        assertThat(new WindowStore(store, WorkerPool.NONE, HubCapacity.USUAL, NOW)
+                        .synced()
+                        .snapshotOf(small.windowId())
+                        .sealedSites())
+                .isOne();
     }
 
     private HubKnowledge nextRound() {
