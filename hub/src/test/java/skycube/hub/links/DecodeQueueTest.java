@@ -98,6 +98,16 @@ final class DecodeQueueTest {
         assertThat(queue.takeDecoded(NOW)).containsExactly(large);
     }
 
+    @Test
+    void aSiteWithMoreFramesHasThemDecodedInTimeForTheNextTurn() {
+        SiteReceiver receiver = lineWithFrame("fra");
+
+        queue.onTaken(List.of(receiver));
+        tasks.getLast().run();
+
+        assertThat(queue.takeDecoded(NOW)).containsExactly(receiver);
+    }
+
     private SiteReceiver lineWithFrame(String site) {
         return lineWithFrame(site, EMPTY_FRAME);
     }
