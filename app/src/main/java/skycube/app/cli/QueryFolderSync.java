@@ -26,8 +26,8 @@ import skycube.app.topology.ConfigValueReader;
 record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun) {
     private static final Pattern SOURCE = Pattern.compile("(?i)\\banswers\"?\\s*\\.\\s*(\"[^\"]+\"|\\w+)");
 
-    /** Requests that are under way together share their rounds to the sites. */
-    private static final int MOST_AT_ONCE = 128;
+    /** Requests that are under way together share their rounds to the sites, and a site with many queries takes up to half a second for one. */
+    private static final int MOST_AT_ONCE = 512;
 
     private static final int STEPS_PER_REQUEST = 4;
 
