@@ -121,11 +121,13 @@ final class WindowCache {
                 .sorted()
                 .collect(Collectors.groupingBy(WindowId::view, TreeMap::new, Collectors.toList()));
         var loaded = new AtomicLong();
-        workerPool.forEach(List.copyOf(recentByView.values()), ids -> ids.forEach(id -> {
-            if (loaded.get() < roomBytes() && find(id) instanceof WindowTotals windowTotals) {
-                loaded.addAndGet(windowTotals.heapBytes());
-            }
-        }));
+        workerPool.forEach(
+                List.copyOf(recentByView.values()),
+                ids -> ids.forEach(id -> {
+                    if (loaded.get() < roomBytes() && find(id) instanceof WindowTotals windowTotals) {
+                        loaded.addAndGet(windowTotals.heapBytes());
+                    }
+                }));
     }
 
     @Nullable
