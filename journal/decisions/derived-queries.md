@@ -45,3 +45,8 @@ The gains of merging and of sharing were not measured apart. Without them a revi
 - A sum over a subquery had only a lower bound, so a ratio of sums had none, and a burn rate was undecided whenever a site withheld a group. Each key now gets a row in doubt for each window that may hide it.
 - A window shorter than its source's needs no new final of that source. A hub that was cut off would have made it final by its clock alone, unaware of a replacement. It now waits for a site's seal.
 - A follower first kept an entry for each unfinished window. At an emptied hub that is every window that is kept, for each rule. It now keeps 1,024, and owes only the finals of older ones.
+
+## Under faults
+
+`DerivedQueriesUnderFaultsTest` holds each answer between the records that its source covered before and after the read. A planted cache that never saw a source change failed both seeds that were tried.
+One that overlooked only the last two changes passed both, so the judge is weak on short staleness: reading the source first causes further changes. Rules are not in those seeds.

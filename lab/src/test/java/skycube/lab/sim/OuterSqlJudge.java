@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.hub.model.Answer;
@@ -66,16 +67,17 @@ final class OuterSqlJudge {
                             && site.through() >= old.through()
                             && (site.complete() || !old.complete()));
         }
+        Map<String, List<Row>> byKey = rowsOf(later).stream().collect(Collectors.groupingBy(OuterSqlJudge::keyOf));
         for (Row old : rowsOf(earlier)) {
+            List<Row> alike = byKey.getOrDefault(keyOf(old), List.of());
             assertThat(old.maybe()
-                            || rowsOf(later).stream()
-                                    .anyMatch(row -> keyOf(row).equals(keyOf(old))
-                                            && IntStream.range(1, row.values().size())
-                                                    .allMatch(place ->
-                                                            lowOf(row.values().get(place))
-                                                                    >= lowOf(old.values()
-                                                                            .get(place)))))
-                    .as("%s after %s, in %s", rowsOf(later), old, later)
+                            || alike.stream()
+                                    .anyMatch(row -> IntStream.range(
+                                                    1, row.values().size())
+                                            .allMatch(place -> lowOf(
+                                                            row.values().get(place))
+                                                    >= lowOf(old.values().get(place)))))
+                    .as("%s after %s, in %s", alike, old, later)
                     .isTrue();
         }
     }
