@@ -38,3 +38,17 @@ last month. So the longest of a definition's own and all later ones holds, and w
 
 **Checks.** `simulate --edits` replaces a query by the scenario's own at either hub, also up to 400 ms before each fault. `ReplacementsTest` has the late proposal, and shows that
 it gets two finals if sites hide the claims.
+
+Seed 200008 with `--operators` left a window of the edited query open. It ended just at a site's write-off, and the simulated operator, who writes a site off earlier
+when a window is stuck, did not see that query's windows. Now it does, and the seed passes.
+
+**`query apply`** reads one list, compares locally, and checks only what differs. For 10,000 rules on a quiet 32-core machine, with one site and 128 requests at once, three runs:
+
+| | seconds |
+| --- | --- |
+| add, checked by `explain` | 55.4 to 58.6 |
+| add, checked by `PUT ?dry_run=true` | 53.4 to 54.9 |
+| again, unchanged | 3.2 to 3.6 |
+
+The rate was a steady 128 requests in 0.6 s, which fits a site's rest of up to half a second between compiling changes. So 512 are now under way at once. That has not been timed
+on the quiet machine. With five nodes on three busy cores, where it is bound by CPU, 5,000 rules took 47 s to add and 75 s to replace.

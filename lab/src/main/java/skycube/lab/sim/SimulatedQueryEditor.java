@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,25 @@ final class SimulatedQueryEditor {
             }
         }
         return Optional.empty();
+    }
+
+    /** The windows that some hub's stream has not shown final, and that an operator may have to write a site off for. */
+    List<Span> openWindows() {
+        var open = new ArrayList<Span>();
+        streams.forEach((_, stream) -> historyAt(stream.serving)
+                .ifPresent(history -> history.periods()
+                        .forEach(period -> period.definition()
+                                .windows()
+                                .begunBy(Math.min(simulation.horizon(), period.until() - 1))
+                                .filter(window -> !stream.finals.contains(window.start())
+                                        && !simulation
+                                                .judge()
+                                                .mayBeForgotten(
+                                                        period.definition().id(),
+                                                        questionOf(period.definition()),
+                                                        window))
+                                .forEach(open::add))));
+        return open;
     }
 
     private void act() {

@@ -166,7 +166,9 @@ public final class Simulation {
     }
 
     Stream<Span> openWindows() {
-        return operators.stream().flatMap(SimulatedQueryOwner::openWindows);
+        return Stream.concat(
+                operators.stream().flatMap(SimulatedQueryOwner::openWindows),
+                editor.stream().flatMap(one -> one.openWindows().stream()));
     }
 
     void onDiskLost() {
