@@ -153,7 +153,7 @@ public final class SearchesCommand implements Subcommand, Callable<Integer> {
 
     private boolean areFilesAtRest() throws IOException {
         return Folders.find(out.resolve("data"), "").stream()
-                .filter(file -> file.getParent().endsWith("log/records"))
+                .filter(file -> file.toString().contains("/log/records/"))
                 .allMatch(file -> file.toFile().lastModified() < System.currentTimeMillis() - 40_000);
     }
 
