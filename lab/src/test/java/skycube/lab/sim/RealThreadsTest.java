@@ -57,6 +57,18 @@ class RealThreadsTest {
         assertThat(readers).hasSize(2).allMatch(reader -> reader.answersJudged() > 500);
     }
 
+    /** A real worker mostly syncs a commit before the turn's first answer is made. The simulator's own begin only after the turn. */
+    @Test
+    @Slow
+    void noAnswerIsShownWhileTheSyncOfItsTotalsWaitsForAWorker() {
+        Outcome outcome = Simulation.runWith(FAULTS_AND_A_FLOOD, simulation -> {
+            readers.add(new ConcurrentReaders(simulation, TwoHubs.EAST, Runnable::run));
+        });
+
+        assertThat(outcome.report()).isEmpty();
+        assertThat(readers.getFirst().answersJudged()).isGreaterThan(500);
+    }
+
     /** The other simulations cannot see this bug, since nobody reads or crashes within their turns. */
     @Test
     void aHubThatSyncsOnlyAtTheEndOfItsTurnIsCaught() {
