@@ -126,6 +126,7 @@
 - [Cursors that last 30 s, in bounded memory](decisions/cursors.md)
 - [From a decoded frame to the merged totals](decisions/numbered-postings.md)
 - [One description of the fleet](decisions/fleet.md)
+- [One query for every customer's token](decisions/shared-queries.md)
 - [Parking the windows that wait for a site](decisions/parking.md)
 - [Parsing the dialect, and evaluating it over bounds](decisions/sql.md)
 - [Quotas by admission](decisions/quotas.md)

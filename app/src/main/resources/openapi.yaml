@@ -604,6 +604,7 @@ components:
               keep: {$ref: "#/components/schemas/Duration"}
               since: {type: integer}
               lookups: {enum: [pinned, latest], default: pinned}
+              shared: {type: boolean, default: false, description: Whether each token with a condition may read its own rows.}
               alert: {$ref: "#/components/schemas/AlertRule"}
 
   responses:
@@ -692,6 +693,7 @@ components:
         refresh: {$ref: "#/components/schemas/Duration"}
         live: {enum: [exact, bounded, on_demand]}
         keep: {$ref: "#/components/schemas/Duration"}
+        shared: {type: boolean, description: "Only if true. A token with a condition gets such a query without its view, costs and alert."}
         from: {type: integer, description: The start of the first window that is answered.}
         replaced_from: {type: integer, description: "The start of this definition's first window, if it has replaced another."}
         definitions:

@@ -61,7 +61,8 @@ export function updateQuery(query) {
   if (['sql', 'window', 'slide'].some(part => query[part] !== view.query[part])) {
     followQuery(query, view.hubTime, {pinned: view.pinned, until: view.until});
   } else {
-    show('answer-about', `${query.window} windows every ${query.slide} · ${query.owner} · ${bytes(costOf(query))} a minute on the links`,
+    show('answer-about', `${query.window} windows every ${query.slide} · ${query.owner}`,
+      query.view === '' && query.shared ? ' · your own rows of a shared query' : ` · ${bytes(costOf(query))} a minute on the links`,
       query.shared_with > 0 && `, shared with ${counted(query.shared_with, 'other')}`,
       query.alert && ` · each row is an alert${query.alert.for === '0s' ? '' : ` after ${query.alert.for}`}`);
   }

@@ -4,11 +4,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Fold;
 import skycube.cube.NumberedKeySet;
+import skycube.cube.columns.KeyFilter;
 
 /**
  * All that it takes to give an answer's rows again: the groups that it lists, in some order, and which of them are in
@@ -40,6 +43,17 @@ public final class ListedGroups {
     /** The keys of all the groups that the rows were chosen from. */
     public NumberedKeySet keys() {
         return groups.keys();
+    }
+
+    /** The groups that pass a test of the plan's outputs. */
+    public ListedGroups where(KeyFilter filter) {
+        var cursor = new GroupEvaluationCursor(plan, groups);
+        IntFunction<@Nullable Object> outputs =
+                output -> plan.select().get(output).of(cursor).shown();
+        return inOrderOf(RowPicker.where(rows, row -> {
+            cursor.at(row);
+            return filter.passes(outputs);
+        }));
     }
 
     /** In the answer's order. */

@@ -38,7 +38,7 @@ interface PartialRecord {
         return text == null ? ThreeValuedTruth.MAYBE : ThreeValuedTruth.of(test.test(text));
     }
 
-    private static boolean matches(String text, TextMatcher matcher) {
+    static boolean matches(String text, TextMatcher matcher) {
         byte[] utf8 = text.getBytes(UTF_8);
         return matcher.passes(utf8, 0, utf8.length);
     }

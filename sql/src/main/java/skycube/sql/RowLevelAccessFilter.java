@@ -1,9 +1,20 @@
 package skycube.sql;
 
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Filter;
 import skycube.cube.Schema;
+import skycube.cube.aggregate.TextMatcher;
+import skycube.cube.columns.KeyFilter;
 
 /**
  * A condition on records that is added to every query of some reader. It joins a query's WHERE at the places that the parser gives, so no
@@ -11,11 +22,13 @@ import skycube.cube.Schema;
  */
 public final class RowLevelAccessFilter {
     private final String text;
-    private final Plan count;
+    private final CompiledPlan count;
+    private final boolean testsLocation;
 
-    private RowLevelAccessFilter(String text, Plan count) {
+    private RowLevelAccessFilter(String text, CompiledPlan count) {
         this.text = text;
         this.count = count;
+        testsLocation = count.where().columns().anyMatch(Column.Location.class::isInstance);
     }
 
     /** @throws SqlException unless that is one condition on the schema's columns, in the sites' dialect */
@@ -25,7 +38,8 @@ public final class RowLevelAccessFilter {
         if (!query.keys.isEmpty() || query.having != null || !query.sort().isEmpty() || query.limit != null) {
             throw new SqlException("give only what would follow WHERE", 1, 1);
         }
-        return new RowLevelAccessFilter(whereOf(sql).orElseThrow(), Plan.compile(schema, sql));
+        return new RowLevelAccessFilter(
+                whereOf(sql).orElseThrow(), Compiler.compile(schema, sql, NormalizedFilterCache.MAX_NESTED_LITERALS));
     }
 
     /** What follows WHERE in a text of the sites' dialect. */
@@ -38,6 +52,47 @@ public final class RowLevelAccessFilter {
     /** The plan that counts the matching records. */
     public Plan count() {
         return count;
+    }
+
+    /** Whether it tests a record's site or region. */
+    public boolean testsLocation() {
+        return testsLocation;
+    }
+
+    /**
+     * The test that a group passes exactly if its records match. It is empty if the condition tests a column that the groups lack.
+     *
+     * @param places those of the group columns in a row, by the names that the records give them, in lower case
+     */
+    public Optional<KeyFilter> onGroups(Map<String, Integer> places) {
+        Function<Column, @Nullable Integer> placeOf =
+                column -> places.get(column.name().toLowerCase(Locale.ROOT));
+        return count.where().columns().map(placeOf).allMatch(Objects::nonNull)
+                ? Optional.of(onGroups(count.where(), column -> Objects.requireNonNull(placeOf.apply(column))))
+                : Optional.empty();
+    }
+
+    private static KeyFilter onGroups(Filter filter, ToIntFunction<Column> places) {
+        return switch (filter) {
+            case Filter.And(var terms) ->
+                KeyFilter.allOf(
+                        terms.stream().map(term -> onGroups(term, places)).toList());
+            case Filter.Or(var terms) ->
+                KeyFilter.anyOf(
+                        terms.stream().map(term -> onGroups(term, places)).toList());
+            case Filter.Not(var term) -> new KeyFilter.Not(onGroups(term, places));
+            case Filter.In(var column, var values) -> KeyFilter.In.of(places.applyAsInt(column), List.copyOf(values));
+            case Filter.Between(var column, long low, long high) -> {
+                var range = new KeyFilter.Between(places.applyAsInt(column), low, high);
+                var isNull = new KeyFilter.Not(new KeyFilter.Between(range.column(), null, null));
+                yield low <= Column.NULL && Column.NULL <= high ? KeyFilter.anyOf(List.of(range, isNull)) : range;
+            }
+            case Filter.Before _, Filter.Like _ -> {
+                TextMatcher matcher = TextMatcher.of(filter);
+                yield new KeyFilter.Text(
+                        places.applyAsInt(matcher.column()), text -> PartialRecord.matches(text, matcher));
+            }
+        };
     }
 
     /** The same query over the matching records only. Both texts are in the sites' dialect. */

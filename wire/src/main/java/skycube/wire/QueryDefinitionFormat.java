@@ -37,7 +37,8 @@ public final class QueryDefinitionFormat {
     private static final int HAS_BUNDLE = 512;
     private static final int FOLLOWS_LOOKUPS = 1024;
     private static final int HAS_REPLACEMENT = 2048;
-    private static final int FIRST_UNKNOWN_FLAG = 4096;
+    private static final int IS_SHARED = 4096;
+    private static final int FIRST_UNKNOWN_FLAG = 8192;
 
     private QueryDefinitionFormat() {}
 
@@ -56,6 +57,7 @@ public final class QueryDefinitionFormat {
                 | (query.options().keepMillis().isPresent() ? HAS_KEEP : 0)
                 | (query.bundle().isPresent() ? HAS_BUNDLE : 0)
                 | (query.options().followsLookups() ? FOLLOWS_LOOKUPS : 0)
+                | (query.options().isShared() ? IS_SHARED : 0)
                 | (query.replacement().isPresent() ? HAS_REPLACEMENT : 0);
     }
 
@@ -133,7 +135,8 @@ public final class QueryDefinitionFormat {
                 cut,
                 piece,
                 (flags & MAY_USE_PANES) != 0,
-                new QueryOptions((flags & ON_DEMAND) != 0, keep, (flags & FOLLOWS_LOOKUPS) != 0),
+                new QueryOptions(
+                        (flags & ON_DEMAND) != 0, keep, (flags & FOLLOWS_LOOKUPS) != 0, (flags & IS_SHARED) != 0),
                 (flags & HAS_BUNDLE) != 0 ? Optional.of(Bundle.read(in)) : Optional.empty(),
                 (flags & HAS_REPLACEMENT) != 0 ? Optional.of(Replacement.read(in)) : Optional.empty());
         if (!definition.hasUsableTimes()) {

@@ -63,6 +63,9 @@ public final class QueryCommand implements Subcommand {
         @Nullable
         String keep;
 
+        @Option(names = "--shared", description = "Let each token with a condition read its own rows of it.")
+        boolean shared;
+
         @Option(
                 names = "--since",
                 paramLabel = "TIME",
@@ -90,6 +93,9 @@ public final class QueryCommand implements Subcommand {
                 .put("since", timing.since);
         if (timing.keep != null) {
             definition.put("keep", timing.keep);
+        }
+        if (timing.shared) {
+            definition.put("shared", true);
         }
         alert.addTo(definition);
         var reply = SqlErrorFormatter.pointingInto(
@@ -215,7 +221,7 @@ public final class QueryCommand implements Subcommand {
 
     @Command(
             description =
-                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live, keep, lookups and alert.")
+                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh, live, keep, lookups, shared and alert.")
     int apply(
             @Parameters(paramLabel = "FOLDER") Path folder,
             @Option(
@@ -237,7 +243,9 @@ public final class QueryCommand implements Subcommand {
     }
 
     private static String describe(JsonNode query) {
-        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "keep", "lookups", "view")
+        return Stream.of(
+                                "name", "id", "owner", "window", "slide", "refresh", "live", "keep", "lookups",
+                                "shared", "view")
                         .filter(query::has)
                         .map(key -> "%-8s %s\n"
                                 .formatted(key, Terminal.safe(query.get(key).asText())))

@@ -22,6 +22,7 @@ import skycube.hub.model.HeapShare;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
+import skycube.outer.hub.ReadableQueries;
 import skycube.wire.QueryDefinition;
 
 /** Serves the requests for answers: for one window, for the latest as metrics, and for a one-time question. */
@@ -50,6 +51,7 @@ final class AnswerHandlers {
         String after = call.parameter("after");
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
+        ReadableQueries reader = sql.readableBy(scope);
         pages.replyWithWindow(
                 call,
                 name,
@@ -60,12 +62,8 @@ final class AnswerHandlers {
                             .filter(_ -> after == null && id.isEmpty() && !scope.isLimited());
                     return atHand.isPresent()
                             ? atHand.get()
-                            : sql.standing()
-                                    .answer(
-                                            hub -> QueryHandlers.history(hub, scope, name, id)
-                                                    .definitionAt(start),
-                                            start,
-                                            after);
+                            : reader.answer(
+                                    _ -> QueryHandlers.history(reader, name, id).definitionAt(start), start, after);
                 },
                 question -> storedFinal(question, scope));
     }
@@ -80,11 +78,11 @@ final class AnswerHandlers {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
         int limit = call.number("limit").isPresent() ? PageRequest.limitOf(call) : PageRequest.MAX_LIMIT;
-        ReaderScope scope = call.scope();
+        ReadableQueries reader = sql.readableBy(call.scope());
         OptionalLong id = QueryHandlers.id(call);
         long time = hubCaller.ask(Hub::time);
         DefinitionPeriod period = hubCaller
-                .ask((hub, _) -> QueryHandlers.history(hub, scope, name, id))
+                .ask((_, _) -> QueryHandlers.history(reader, name, id))
                 .periodOfNewest(time, which.equals("open"));
         QueryDefinition definition = period.definition();
         WindowSeries windows = definition.windows();
@@ -92,7 +90,7 @@ final class AnswerHandlers {
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
         Answer answer;
         try {
-            answer = sql.standing().answer(_ -> definition, start, null);
+            answer = reader.answer(_ -> definition, start, null);
         } catch (UnansweredException e) {
             if (e.reason() != UnansweredException.Reason.NOT_FOUND) {
                 throw e;

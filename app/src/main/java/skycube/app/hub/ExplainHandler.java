@@ -60,9 +60,16 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
     private void explainStored(HttpCall call, String name) throws IOException, InterruptedException {
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
-        QueryDefinition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
-        call.reply(
-                200, with(conditionsOf(query, scope), json(scope, sql.standing().cutOf(query), Optional.empty())));
+        QueryDefinition query = hubCaller.ask((_, _) -> QueryHandlers.definition(sql.readableBy(scope), name, id));
+        CutQuery cut = sql.standing().cutOf(query);
+        if (!scope.includes(query)) {
+            // The costs are those of the reader's own records. A stored cut may have values of lookups that the reader
+            // does not see.
+            cut = query.cut().isEmpty()
+                    ? scope.restrict(cut, sql.schema())
+                    : cut.withParts(List.of()).withOuter(_ -> "");
+        }
+        call.reply(200, with(conditionsOf(query, scope), json(scope, cut, Optional.empty())));
     }
 
     private RecordConditions conditionsOf(QueryDefinition query, ReaderScope scope) throws InterruptedException {

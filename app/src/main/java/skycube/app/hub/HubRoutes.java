@@ -28,7 +28,7 @@ final class HubRoutes {
         HubCaller hubCaller = sql.hubCaller();
         var statusCache = HubStatusCache.start(hubCaller);
         var answers = new AnswerHandlers(hubCaller, sql, pages);
-        var streams = new StreamHandlers(hubCaller, sql.standing(), pages);
+        var streams = new StreamHandlers(hubCaller, sql, pages);
         AuditLog audit = node.openAudit();
         var postgres = PostgresPort.open(node, sql, audit);
         var routes = new Routes().auditedBy(audit);

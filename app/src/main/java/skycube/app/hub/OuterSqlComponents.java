@@ -11,7 +11,6 @@ import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.model.HeapShare;
-import skycube.hub.model.QueryHistories;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
@@ -22,6 +21,7 @@ import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.OuterFinalsArchiver;
 import skycube.outer.hub.OuterFinalsMaker;
+import skycube.outer.hub.ReadableQueries;
 import skycube.outer.hub.SitesTable;
 import skycube.outer.hub.StandingAnswerService;
 
@@ -79,6 +79,10 @@ record OuterSqlComponents(
         return hubCaller.hub().schema();
     }
 
+    ReadableQueries readableBy(ReaderScope scope) {
+        return new ReadableQueries(hubCaller.hub(), standing, scope);
+    }
+
     OneTimeSqlRunner oneTime(ReaderScope scope) {
         return oneTimeByScope.apply(scope, false);
     }
@@ -96,17 +100,12 @@ record OuterSqlComponents(
                 .forEach(version -> tables.put(
                         new TableName("", version.upload().name()),
                         version.table().columns()));
-        QueryHistories histories = hubCaller.ask((hub, _) -> hub.histories());
-        hubCaller.hub().definitions().entrySet().stream()
-                .filter(query -> scope.includes(query.getValue())
-                        && !histories.of(query.getValue().queryId()).periods().isEmpty())
-                .forEach(query -> tables.put(
-                        new TableName(AnswersTable.SCHEMA, query.getKey()),
-                        new AnswersTable(
-                                        hubCaller,
-                                        standing,
-                                        histories.of(query.getValue().queryId()).periods())
-                                .columns()));
+        ReadableQueries reader = hubCaller.ask((_, _) -> readableBy(scope));
+        hubCaller
+                .hub()
+                .definitions()
+                .forEach((name, query) -> AnswersTable.of(query, hubCaller, reader)
+                        .ifPresent(table -> tables.put(new TableName(AnswersTable.SCHEMA, name), table.columns())));
         tables.put(SitesTable.NAME, SitesTable.COLUMNS);
         return tables;
     }

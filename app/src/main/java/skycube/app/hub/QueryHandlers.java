@@ -33,6 +33,7 @@ import skycube.hub.model.RegistrationResult;
 import skycube.hub.model.StandingQuery;
 import skycube.outer.ReaderScope;
 import skycube.outer.hub.QueryDependencies;
+import skycube.outer.hub.ReadableQueries;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
@@ -88,7 +89,7 @@ record QueryHandlers(
             case RegistrationResult.CatalogFull(String detail) -> throw catalogFull(detail);
             case RegistrationResult.UpgradeUnconfirmed() ->
                 throw upgradeUnconfirmed(
-                        "queries over answers, replacements, on_demand, keep, lookups, annotations or tolerate_missing");
+                        "queries over answers, replacements, on_demand, keep, lookups, shared, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }
@@ -127,16 +128,16 @@ record QueryHandlers(
 
     void get(HttpCall call) throws IOException {
         String name = call.segment("name");
-        ReaderScope scope = call.scope();
+        ReadableQueries reader = readableBy(call.scope());
         StandingQuery query = hubCaller
                 .ask((hub, _) -> hub.query(name))
-                .filter(found -> scope.includes(found.definition()))
+                .flatMap(found -> asSeenBy(reader, found))
                 .orElseThrow(() -> unknown(name));
-        ObjectNode reply = json(query);
-        List<DefinitionPeriod> periods =
-                hubCaller.hub().historyOf(query.definition()).periods();
-        periods.stream()
-                .filter(period -> periods.size() > 1 && period.from() < period.until())
+        ObjectNode reply = json(query, reader);
+        boolean isReplaced =
+                hubCaller.hub().historyOf(query.definition()).periods().size() > 1;
+        reader.periodsOf(query.definition()).stream()
+                .filter(period -> isReplaced && period.from() < period.until())
                 .forEach(period -> reply.withArray("definitions").add(json(period)));
         call.reply(200, reply);
     }
@@ -157,14 +158,29 @@ record QueryHandlers(
             throw new Problem(503, UNCONFIRMED);
         }
         QueryListing listing = QueryListing.of(call);
-        ReaderScope scope = call.scope();
+        ReadableQueries reader = readableBy(call.scope());
         List<StandingQuery> matching = listing.among(
-                listed().filter(query -> scope.includes(query.definition())),
-                query -> suspensionOf(query).isPresent());
+                listed().flatMap(query -> asSeenBy(reader, query).stream()),
+                query -> reader.scope().includes(query.definition())
+                        && suspensionOf(query).isPresent());
         ObjectNode reply = Json.object().put("matching", matching.size());
         ArrayNode queries = reply.putArray("queries");
-        matching.stream().limit(listing.limit()).forEach(query -> queries.add(json(query)));
+        matching.stream().limit(listing.limit()).forEach(query -> queries.add(json(query, reader)));
         call.reply(200, reply);
+    }
+
+    private ReadableQueries readableBy(ReaderScope scope) {
+        return new ReadableQueries(hubCaller.hub(), standing, scope);
+    }
+
+    /** The costs of a shared query are those of all its rows, and its view may have values of lookups. A reader with a condition gets neither. */
+    private static Optional<StandingQuery> asSeenBy(ReadableQueries reader, StandingQuery query) {
+        return reader.scope().includes(query.definition())
+                ? Optional.of(query)
+                : Optional.of(query.definition())
+                        .filter(reader::includes)
+                        .map(shared ->
+                                new StandingQuery(query.name(), shared, "", 0, new TreeMap<>(), Optional.empty()));
     }
 
     /** The definitions are the present ones. Their figures are from the last reading if the hub's thread is busy. */
@@ -213,7 +229,7 @@ record QueryHandlers(
                         ? query.getValue().queryId() == id.getAsLong()
                         : query.getKey().equals(name))
                 .map(Map.Entry::getValue)
-                .filter(scope::includes)
+                .filter(readableBy(scope)::includes)
                 .findAny()
                 .map(query -> new Problem(
                         403,
@@ -234,8 +250,8 @@ record QueryHandlers(
     }
 
     /** With an id, a reader is never given the answers of another query that has taken the name. */
-    static QueryDefinition definition(Hub hub, ReaderScope scope, String name, OptionalLong id) {
-        QueryDefinition holder = hub.definition(name).filter(scope::includes).orElseThrow(() -> unknown(name));
+    static QueryDefinition definition(ReadableQueries reader, String name, OptionalLong id) {
+        QueryDefinition holder = reader.find(name).orElseThrow(() -> unknown(name));
         if (id.isPresent() && holder.queryId() != id.getAsLong()) {
             throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
         }
@@ -243,8 +259,8 @@ record QueryHandlers(
     }
 
     /** For the hub's thread. */
-    static QueryHistory history(Hub hub, ReaderScope scope, String name, OptionalLong id) {
-        return hub.historyOf(definition(hub, scope, name, id));
+    static QueryHistory history(ReadableQueries reader, String name, OptionalLong id) {
+        return reader.hub().historyOf(definition(reader, name, id));
     }
 
     private static Problem catalogFull(String detail) {
@@ -274,6 +290,9 @@ record QueryHandlers(
                     403,
                     "lookups: \"latest\" needs a token without a condition; replace the query to give it a new version");
         }
+        if (scope.isLimited() && request.options().isShared()) {
+            throw new Problem(403, "shared: it needs a token without a condition");
+        }
         if (scope.isLimited() && request.alert().isPresent()) {
             throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
         }
@@ -282,9 +301,10 @@ record QueryHandlers(
                         && hubCaller.hub().definitions().get(request.name()) instanceof QueryDefinition holder
                         && holder.owner().equals(request.owner())
                         && holder.sql().equals(request.sql())
+                        && holder.options().isShared() == request.options().isShared()
                         && !(replaces && hasOutdatedLookup(holder))
                 ? standing.preparedAs(holder)
-                : standing.prepare(request.sql(), scope);
+                : standing.prepare(request.sql(), scope, request.options().isShared());
         request.alert()
                 .ifPresent(rule -> AlertRuleJson.requireFits(
                         rule, request.name(), prepared.cut().keyNames(), prepared.hidesGroupColumn()));
@@ -301,10 +321,18 @@ record QueryHandlers(
     }
 
     private ObjectNode json(StandingQuery query) {
-        Optional<QuerySuspension> suspension = suspensionOf(query);
+        return json(query, readableBy(ReaderScope.EVERYTHING));
+    }
+
+    private ObjectNode json(StandingQuery query, ReadableQueries reader) {
+        boolean isWhole = reader.scope().includes(query.definition());
+        Optional<QuerySuspension> suspension = isWhole ? suspensionOf(query) : Optional.empty();
         QueryDefinition definition = query.definition();
         QueryHistory history = hubCaller.hub().historyOf(definition);
-        QueryDefinition first = history.periods().isEmpty() ? definition : history.first();
+        QueryDefinition first = reader.periodsOf(definition).stream()
+                .map(DefinitionPeriod::definition)
+                .findFirst()
+                .orElse(definition);
         ObjectNode reply = Json.object()
                 .put("name", query.name())
                 .put("id", definition.queryIdText())
@@ -328,12 +356,19 @@ record QueryHandlers(
         definition
                 .replacement()
                 .ifPresent(_ -> reply.put("replaced_from", definition.windows().first()));
+        definition.options().keepMillis().ifPresent(millis -> reply.put("keep", Times.durationText(millis)));
+        if (definition.options().isShared()) {
+            reply.put("shared", true);
+        }
+        if (!isWhole) {
+            return reply;
+        }
         List<String> readers = hubCaller
                 .hub()
                 .histories()
                 .readersOf(definition.queryId())
-                .filter(reader -> !TokenGrant.hasCondition(definition.owner())
-                        || reader.owner().equals(definition.owner()))
+                .filter(other -> !TokenGrant.hasCondition(definition.owner())
+                        || other.owner().equals(definition.owner()))
                 .map(QueryDefinition::name)
                 .distinct()
                 .sorted()
@@ -350,7 +385,6 @@ record QueryHandlers(
         if (hasOutdatedLookup(definition)) {
             reply.put("has_outdated_lookup", true);
         }
-        definition.options().keepMillis().ifPresent(millis -> reply.put("keep", Times.durationText(millis)));
         definition.alert().ifPresent(rule -> reply.set("alert", AlertRuleJson.write(rule)));
         return reply;
     }

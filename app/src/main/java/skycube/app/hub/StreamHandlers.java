@@ -21,9 +21,7 @@ import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.duckdb.SharedCapacity;
-import skycube.hub.Hub;
-import skycube.outer.ReaderScope;
-import skycube.outer.hub.StandingAnswerService;
+import skycube.outer.hub.ReadableQueries;
 import skycube.wire.QueryDefinition;
 
 /** Serves the streams of answers, of one query or of many. */
@@ -49,35 +47,35 @@ final class StreamHandlers {
     private record Wanted(QueryDefinition query, OptionalLong from, EventStream.Source source) {}
 
     private final HubCaller hubCaller;
-    private final StandingAnswerService standing;
+    private final OuterSqlComponents sql;
     private final AnswerPages pages;
     private final SharedCapacity streams = new SharedCapacity(MAX_STREAMS);
     private final SharedCapacity followed = new SharedCapacity(MAX_FOLLOWED);
     private final LongAdder slowReaders = new LongAdder();
 
-    StreamHandlers(HubCaller hubCaller, StandingAnswerService standing, AnswerPages pages) {
+    StreamHandlers(HubCaller hubCaller, OuterSqlComponents sql, AnswerPages pages) {
         this.hubCaller = hubCaller;
-        this.standing = standing;
+        this.sql = sql;
         this.pages = pages;
     }
 
     void one(HttpCall call) throws IOException, InterruptedException {
         String name = call.segment("name");
         PageRequest request = PageRequest.of(call);
-        ReaderScope scope = call.scope();
+        ReadableQueries reader = sql.readableBy(call.scope());
         OptionalLong from = EventStream.firstId(call, "from");
         OptionalLong id = QueryHandlers.id(call);
-        QueryDefinition query = hubCaller.ask((hub, _) -> QueryHandlers.definition(hub, scope, name, id));
+        QueryDefinition query = hubCaller.ask((_, _) -> QueryHandlers.definition(reader, name, id));
         serve(call, request, List.of(new Wanted(query, from, EventStream.Source.alone(name, mailboxFor(call)))));
     }
 
     void many(HttpCall call) throws IOException, InterruptedException {
         List<Named> names = namesIn(call);
         PageRequest request = PageRequest.of(call);
-        ReaderScope scope = call.scope();
+        ReadableQueries reader = sql.readableBy(call.scope());
         OptionalLong firstEnd = EventStream.firstId(call, "ending_from");
-        List<QueryDefinition> queries = hubCaller.ask((hub, _) -> names.stream()
-                .map(named -> QueryHandlers.definition(hub, scope, named.name, named.id))
+        List<QueryDefinition> queries = hubCaller.ask((_, _) -> names.stream()
+                .map(named -> QueryHandlers.definition(reader, named.name, named.id))
                 .toList());
         var wanted = new ArrayList<Wanted>();
         for (QueryDefinition query : queries) {
@@ -119,11 +117,11 @@ final class StreamHandlers {
             throws IOException, InterruptedException {
         // Once the stream has begun, it is too late to refuse.
         for (Wanted one : wanted) {
-            standing.requireSoundCut(one.query);
+            sql.standing().requireSoundCut(one.query);
         }
         if (request.selection().isSorted()) {
-            wanted.forEach(one ->
-                    request.selection().requireFits(standing.cutOf(one.query).names()));
+            wanted.forEach(one -> request.selection()
+                    .requireFits(sql.standing().cutOf(one.query).names()));
         }
         String after = call.parameter("after");
         String owner = request.scope().owner();
@@ -131,8 +129,8 @@ final class StreamHandlers {
         try {
             wanted.stream()
                     .gather(Gatherers.windowFixed(JOINING_AT_ONCE))
-                    .forEach(lot -> hubCaller.ask((hub, now) -> {
-                        lot.forEach(one -> follow(hub, one, after, now));
+                    .forEach(lot -> hubCaller.ask((_, now) -> {
+                        lot.forEach(one -> follow(sql.readableBy(request.scope()), one, after, now));
                         return lot;
                     }));
             new EventStream(call, wanted.stream().map(Wanted::source).toList(), request, pages)
@@ -144,10 +142,10 @@ final class StreamHandlers {
         }
     }
 
-    private void follow(Hub hub, Wanted one, @Nullable String after, Now now) {
+    private void follow(ReadableQueries reader, Wanted one, @Nullable String after, Now now) {
         String name = one.source.query();
-        QueryHandlers.definition(hub, ReaderScope.EVERYTHING, name, OptionalLong.of(one.query.queryId()));
-        Supplier<Boolean> follow = () -> standing.follow(hub, name, one.from, after, one.source.unsent(), now);
+        QueryHandlers.definition(reader, name, OptionalLong.of(one.query.queryId()));
+        Supplier<Boolean> follow = () -> reader.follow(name, one.from, after, one.source.unsent(), now);
         // Only a revision from the client excuses an IllegalArgumentException.
         if (!(after == null ? follow.get() : Problem.ifInvalid(follow))) {
             throw QueryHandlers.unknown(name);

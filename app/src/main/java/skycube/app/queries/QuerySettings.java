@@ -28,7 +28,7 @@ public record QuerySettings(
     private static final long MAX_KEEP_MILLIS = Times.duration("36500d");
 
     public static final String[] KEYS = {
-        "sql", "window", "slide", "refresh", "live", "since", "keep", "lookups", "alert"
+        "sql", "window", "slide", "refresh", "live", "since", "keep", "lookups", "shared", "alert"
     };
 
     public static final String NO_EARLIER_WINDOWS =
@@ -83,7 +83,11 @@ public record QuerySettings(
                 live.equals("bounded"),
                 since,
                 AlertRuleJson.read(body.get("alert")),
-                new QueryOptions(live.equals("on_demand"), keep, lookups.equals("latest")));
+                new QueryOptions(
+                        live.equals("on_demand"),
+                        keep,
+                        lookups.equals("latest"),
+                        body.get("shared").flag(false)));
     }
 
     private static boolean isSlices(long millis) {

@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public sealed interface KeyFilter {
                 allOf(terms.stream().map(term -> moved(term, places)).toList());
             case Or(var terms) ->
                 anyOf(terms.stream().map(term -> moved(term, places)).toList());
+            case Not _, Text _ -> ALL;
             case In(int column, var values) ->
                 places.applyAsInt(column) < 0 ? ALL : new In(places.applyAsInt(column), values);
             case Between(int column, var low, var high) ->
@@ -112,6 +114,31 @@ public sealed interface KeyFilter {
         public double shareOf(IntFunction<Range> ranges) {
             return Math.min(
                     1, terms.stream().mapToDouble(term -> term.shareOf(ranges)).sum());
+        }
+    }
+
+    record Not(KeyFilter term) implements KeyFilter {
+        @Override
+        public boolean passes(IntFunction<@Nullable Object> row) {
+            return !term.passes(row);
+        }
+
+        @Override
+        public double shareOf(IntFunction<Range> ranges) {
+            return 1;
+        }
+    }
+
+    /** Null fails it. */
+    record Text(int column, Predicate<String> test) implements KeyFilter {
+        @Override
+        public boolean passes(IntFunction<@Nullable Object> row) {
+            return row.apply(column) instanceof String text && test.test(text);
+        }
+
+        @Override
+        public double shareOf(IntFunction<Range> ranges) {
+            return 1;
         }
     }
 

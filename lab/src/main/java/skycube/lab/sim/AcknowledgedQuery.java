@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,12 @@ import skycube.wire.QueryDefinition;
 
 /** An acknowledged query, as its readers know it. */
 record AcknowledgedQuery(
-        Simulation simulation, StandingQuery query, QueryDefinition definition, Oracle oracle, long acknowledgedAt) {
+        Simulation simulation,
+        StandingQuery query,
+        QueryDefinition definition,
+        Oracle oracle,
+        Optional<SimulatedCustomer> customer,
+        long acknowledgedAt) {
     /** From this far into a window, its bounds must be of use. */
     private static final long WARM_UP_MILLIS = 15_000;
 
@@ -72,6 +78,7 @@ record AcknowledgedQuery(
             if (earlier != null) {
                 revision.requireNoRegressFrom(earlier, simulation.judge().withdrawnSites(earlier, revision));
             }
+            customer.ifPresent(token -> token.check(revision, earlier));
             simulation.onChecked(definition.name(), answer);
             return revision;
         } catch (Violation violation) {

@@ -277,6 +277,7 @@ final class SimulatedQueryOwner {
                     query,
                     definition,
                     new Oracle(query.question(), simulation.histories(), simulation.judge()),
+                    SimulatedCustomer.of(simulation, query.question(), definition, fleet),
                     world.timeline().now());
             IntStream.range(0, 2).forEach(hub -> readers.add(new CheckingAnswerReader(standing, hub)));
             roamer = new HubSwitchingReader(standing);

@@ -72,6 +72,7 @@ class ScopedTokenTest {
             checkOtherRoutes(as(customer, east), as(customer, site));
             checkBoards(as(customer, east), as(reader, east), east);
             checkReplacements(as(customer, east), east);
+            checkSharedQuery(as(customer, east), east);
             checkPostgres(postgres);
             checkReader(as(reader, east));
             checkQuotas(folder.resolve(Cluster.TOPOLOGY), east, site);
@@ -196,6 +197,40 @@ class ScopedTokenTest {
                         .get("view")
                         .asText())
                 .contains(".mine");
+    }
+
+    private void checkSharedQuery(NodeHttpClient shop, NodeHttpClient admin) throws Exception {
+        var shared = Map.of("sql", LISTING, "window", "5s", "since", start, "shared", true);
+        assertThat(shop.put("/v1/queries/usage", shared).status()).isEqualTo(403);
+        assertThat(admin.put("/v1/queries/usage", Map.of("sql", LISTING + " LIMIT 3", "shared", true))
+                        .status())
+                .isEqualTo(400);
+        assertThat(admin.put("/v1/queries/usage", shared).status()).isEqualTo(201);
+        String window = "/v1/queries/usage/windows/" + start;
+        Wait.until(
+                "the final",
+                PATIENCE,
+                () -> admin.get(window).body().path("final").asBoolean());
+
+        JsonNode first = shop.read(window + "?limit=1&sort=domain");
+        assertThat(first.get("row_count").asInt()).isEqualTo(OWN.size());
+        assertThat(domains(shop.read(window + "?cursor=" + first.get("cursor").asText())))
+                .containsExactly("b.mine");
+        assertThat(shop.get(window + "?cursor="
+                                + admin.read(window + "?limit=2").get("cursor").asText())
+                        .status())
+                .isEqualTo(410);
+        assertThat(shop.read(window + "?search=secret").get("row_count").asInt())
+                .isZero();
+        assertThat(domains(ask(shop, "/v1/sql", "SELECT domain FROM answers.usage ORDER BY 1")
+                        .body()))
+                .isEqualTo(OWN);
+        JsonNode listed = shop.read("/v1/queries?search=usage").at("/queries/0");
+        assertThat(listed.get("shared").asBoolean()).isTrue();
+        assertThat(listed.get("bytes_per_minute")).isEmpty();
+        assertThat(listed.get("shared_with").asInt()).isZero();
+        assertThat(shop.send(shop.request("/v1/queries/usage").DELETE()).status())
+                .isEqualTo(403);
     }
 
     private void checkPostgres(String address) throws Exception {

@@ -60,6 +60,10 @@ final class SimulatedSqlClient implements HubThreadCaller {
         standing = new StandingAnswerService(hub::schema, this, lookups, POOL, POOL, hub.derivedFinals(), 16 << 20);
     }
 
+    StandingAnswerService standing() {
+        return standing;
+    }
+
     AnswerFeed feed() {
         return new HubAnswerFeed(hub, standing);
     }
@@ -129,8 +133,9 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     /** As the API does, with the checks of queries that read answers. */
     RegistrationResult register(QueryRequest uncut, boolean replaces) throws InterruptedException {
-        QueryRequest request = uncut.withCut(
-                standing.prepare(uncut.sql(), ReaderScope.EVERYTHING).stored());
+        QueryRequest request = uncut.withCut(standing.prepare(
+                        uncut.sql(), ReaderScope.EVERYTHING, uncut.options().isShared())
+                .stored());
         return new QueryDependencies(this, standing).register(request, _ -> {}, _ -> replaces);
     }
 
@@ -173,8 +178,11 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     Answer askOnce(String sql, Span span) throws InterruptedException {
-        TableCatalog tables =
-                AnswersTable.catalog(this, standing, ReaderScope.EVERYTHING).or(lookups.catalog());
+        return askOnce(sql, span, ReaderScope.EVERYTHING);
+    }
+
+    Answer askOnce(String sql, Span span, ReaderScope scope) throws InterruptedException {
+        TableCatalog tables = AnswersTable.catalog(this, standing, scope).or(lookups.catalog());
         return new OneTimeSqlRunner(hub.schema(), POOL, new HubPartSource(this), tables)
                 .answer(new OneTimeQuestion(sql, span, PATIENCE_MILLIS), () -> false)
                 .answer();

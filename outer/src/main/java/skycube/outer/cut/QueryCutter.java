@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -167,6 +168,21 @@ public final class QueryCutter {
     public static RowLocations locationsOf(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
         var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
         return RowLocations.of(cutter.prepare(sql), cutter.describe(sql), new ColumnLineage(cutter.syntax));
+    }
+
+    /**
+     * See {@link SharingCheck#groupColumnsOf}.
+     *
+     * @param sql a standing query that can be cut
+     * @throws SqlException if it cannot be shared
+     */
+    public static SortedMap<String, Integer> sharedColumnsOf(
+            DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
+        return cutter.withText(
+                sql,
+                text -> SharingCheck.groupColumnsOf(
+                        cutter.prepare(text), cutter.describe(text).size(), new ColumnLineage(cutter.syntax)));
     }
 
     /** Returns the query's normalized tree, and declares its tables. */

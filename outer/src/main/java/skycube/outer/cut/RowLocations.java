@@ -58,21 +58,27 @@ public record RowLocations(Map<String, Column.Location> columns, boolean relates
 
     private static Optional<Column.Location> locationIn(
             List<ColumnLineage.Definition> definitions, ColumnLineage lineage) {
+        return recordColumnIn(definitions, lineage)
+                .flatMap(name -> Stream.of(Column.Location.values())
+                        .filter(location -> location.name().equalsIgnoreCase(name))
+                        .findAny());
+    }
+
+    /** The name of the column of the records that those definitions pass on unchanged, if they do. */
+    static Optional<String> recordColumnIn(List<ColumnLineage.Definition> definitions, ColumnLineage lineage) {
         if (definitions.size() != 1
                 || !(lineage.inputOf(definitions.getFirst().value()).orElse(null)
                         instanceof ColumnLineage.Input input)) {
             return Optional.empty();
         }
         if (!Normalizer.isRecords(input.table())) {
-            return locationIn(input.definitions(), lineage);
+            return recordColumnIn(input.definitions(), lineage);
         }
-        return Stream.of(Column.Location.values())
-                .filter(location -> location.name().equalsIgnoreCase(input.name()))
-                .filter(_ -> input.table().path("column_name_alias").isEmpty())
-                .findAny();
+        return Optional.of(input.name())
+                .filter(_ -> input.table().path("column_name_alias").isEmpty());
     }
 
-    private static boolean relatesRows(JsonNode node) {
+    static boolean relatesRows(JsonNode node) {
         return Trees.isWindow(node)
                 || Trees.is(node, "LIMIT_MODIFIER")
                 || Trees.is(node, "LIMIT_PERCENT_MODIFIER")

@@ -17,6 +17,7 @@ import skycube.cube.FlatIterator;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.cube.columns.ColumnBlock;
+import skycube.cube.columns.KeyFilter;
 import skycube.duckdb.BlockTable;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
@@ -63,6 +64,9 @@ final class AnswersScan implements WindowTable.Scan {
     private final ScanMemory memory;
     private final QueryCutter.TableUse use;
     private final Listener listener;
+    /** It is present for a reader who sees only its own rows of a shared query. */
+    private final Optional<SharedAnswerFilter> shared;
+
     private final AnswersCoverage coverage = new AnswersCoverage();
     private final NavigableMap<Long, List<ColumnBlock>> others = new TreeMap<>();
     private List<StoredWindows> stored = List.of();
@@ -77,7 +81,9 @@ final class AnswersScan implements WindowTable.Scan {
             AnswersLayout layout,
             QueryCutter.TableUse use,
             ScanMemory memory,
-            Listener listener) {
+            Listener listener,
+            Optional<SharedAnswerFilter> shared) {
+        this.shared = shared;
         this.listener = listener;
         this.hub = hub;
         this.standing = standing;
@@ -89,6 +95,14 @@ final class AnswersScan implements WindowTable.Scan {
 
     /** Finds the windows that start before {@code to} and before the definition's end, and have begun at that time. */
     void find(WindowSeries windows, long to, long until, long time) throws InterruptedException {
+        try {
+            findAll(windows, to, until, time);
+        } catch (UnansweredException e) {
+            throw shared.isPresent() ? ReadableQueries.withoutDetail(e) : e;
+        }
+    }
+
+    private void findAll(WindowSeries windows, long to, long until, long time) throws InterruptedException {
         standing.requireSoundCut(query);
         isFinal = to <= time;
         long end = Math.min(Math.min(to, until), time + 1);
@@ -169,7 +183,11 @@ final class AnswersScan implements WindowTable.Scan {
             throw new UnansweredException(UnansweredException.Reason.NOT_FOUND, use.name() + " has been deleted");
         }
         StoredHistory history = query.hasOuterSql() ? StoredHistory.derivedFrom(parts) : parts.getFirst();
-        stored = history.find(windows, end, use.keyFilter(), window -> starts.add(window.start()));
+        KeyFilter filter =
+                KeyFilter.allOf(List.of(shared.map(SharedAnswerFilter::keys).orElse(KeyFilter.ALL), use.keyFilter()));
+        stored = history.find(windows, end, filter, window -> starts.add(window.start())).stream()
+                .map(finals -> shared.map(own -> own.apply(finals)).orElse(finals))
+                .toList();
         return starts;
     }
 
@@ -224,6 +242,7 @@ final class AnswersScan implements WindowTable.Scan {
             }
             isFinal &= answer != null && answer.isFinal();
             if (answer != null) {
+                answer = shared.isPresent() ? shared.get().apply(answer) : answer;
                 coverage.add(answer);
                 listener.onAnswer(answer);
                 if (!run.isEmpty() && !continues(run, answer)) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skycube.cube.WindowSeries;
@@ -21,6 +22,7 @@ import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.SourceTable;
 import skycube.outer.cut.TableCatalog;
+import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
 
 /** A standing query's answers as the table {@code answers.NAME}, for one question. It reads only what the hub has. */
@@ -30,14 +32,23 @@ public final class AnswersTable implements WindowTable {
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
     private final List<DefinitionPeriod> periods;
+    private final Function<QueryDefinition, Optional<SharedAnswerFilter>> filters;
 
     /** One for each period. */
     private final List<AnswersLayout> layouts;
 
     private final HistoryLayout layout;
 
-    /** @param periods those of one query, the oldest first */
-    public AnswersTable(HubThreadCaller hub, StandingAnswerService standing, List<DefinitionPeriod> periods) {
+    /**
+     * @param periods those of one query, the oldest first
+     * @param filters gives none for a definition whose rows the reader sees whole
+     */
+    AnswersTable(
+            HubThreadCaller hub,
+            StandingAnswerService standing,
+            List<DefinitionPeriod> periods,
+            Function<QueryDefinition, Optional<SharedAnswerFilter>> filters) {
+        this.filters = filters;
         this.hub = hub;
         this.standing = standing;
         this.periods = periods;
@@ -52,12 +63,23 @@ public final class AnswersTable implements WindowTable {
     public static TableCatalog catalog(HubThreadCaller hub, StandingAnswerService standing, ReaderScope scope) {
         return name -> !name.schema().equalsIgnoreCase(SCHEMA)
                 ? Optional.empty()
-                : hub.ask((it, _) -> it.definition(name.name()).or(() -> onlyOneCalled(name.name(), it.definitions())))
-                        .filter(scope::includes)
-                        .or(() -> noQueryCalled(name.name(), scope))
-                        .map(query -> hub.ask((it, _) -> it.historyOf(query)).periods())
-                        .filter(periods -> !periods.isEmpty())
-                        .map(periods -> new AnswersTable(hub, standing, periods));
+                : called(name.name(), hub, hub.ask((it, _) -> new ReadableQueries(it, standing, scope)));
+    }
+
+    /** It is empty if the reader may read none of that query's windows. */
+    public static Optional<TableCatalog.Entry> of(QueryDefinition query, HubThreadCaller hub, ReadableQueries reader) {
+        return Optional.of(reader.periodsOf(query))
+                .filter(periods -> !periods.isEmpty())
+                .map(periods -> new AnswersTable(hub, reader.standing(), periods, reader::filterFor));
+    }
+
+    private static Optional<TableCatalog.Entry> called(String name, HubThreadCaller hub, ReadableQueries reader) {
+        return reader.hub()
+                .definition(name)
+                .or(() -> onlyOneCalled(name, reader.hub().definitions()))
+                .filter(reader::includes)
+                .or(() -> noQueryCalled(name, reader.scope()))
+                .flatMap(query -> of(query, hub, reader));
     }
 
     /** To a reader with a condition, another's query is not found, just as by every other route. */
@@ -123,7 +145,8 @@ public final class AnswersTable implements WindowTable {
                             own,
                             use.withKeyFilter(layout.filterFor(own, use.keyFilter())),
                             standing.scanMemory(),
-                            new AnswersScan.Listener() {});
+                            new AnswersScan.Listener() {},
+                            filters.apply(period.definition()));
                     whole.add(scan, layout.placesIn(own));
                     scan.find(windows, end, period.until(), time);
                 }
@@ -178,8 +201,15 @@ public final class AnswersTable implements WindowTable {
         return name -> catalog(hub, standing, scope)
                 .find(name)
                 .map(AnswersTable.class::cast)
-                .filter(table -> !scope.isLimited()
-                        || table.periods.getLast().definition().owner().equals(scope.owner()))
-                .map(AnswersTable::asSource);
+                .map(table -> {
+                    if (!scope.includes(table.periods.getLast().definition())) {
+                        throw new SqlException(
+                                "a standing query cannot read " + name
+                                        + ", which is shared with this token; ask once with POST /v1/sql, or read the records",
+                                1,
+                                1);
+                    }
+                    return table.asSource();
+                });
     }
 }

@@ -1,6 +1,8 @@
 package skycube.outer.hub;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
@@ -8,6 +10,7 @@ import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.RowLocations;
 import skycube.outer.cut.SourceColumn;
+import skycube.outer.tree.Trees;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
 
@@ -40,6 +43,23 @@ public record CompiledQuery(
     /** The columns of its {@code answers.NAME}. */
     List<SourceColumn> asSource() {
         return AnswersLayout.asSource(cut, plans);
+    }
+
+    /** The place of each column of the records that it shows as a group column, by that one's name in lower case. It is empty unless the query is shared. */
+    Optional<Map<String, Integer>> sharedColumns() {
+        if (!definition.options().isShared()) {
+            return Optional.empty();
+        }
+        if (definition.cut().isPresent()) {
+            return definition.cut().flatMap(CutQueryCodec::loadSharedColumns);
+        }
+        Plan plan = plans.getFirst();
+        var places = new HashMap<String, Integer>();
+        plan.keyColumns()
+                .forEach((name, column) ->
+                        places.put(Trees.lower(column.name()), plan.outputs().indexOf(name)));
+        return Optional.<Map<String, Integer>>of(places)
+                .filter(_ -> plan.limit().isEmpty());
     }
 
     boolean hidesGroupColumn() {

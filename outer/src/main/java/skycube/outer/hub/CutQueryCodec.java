@@ -1,12 +1,15 @@
 package skycube.outer.hub;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.QueryCutter;
@@ -29,6 +32,9 @@ final class CutQueryCodec {
     /** The member that has a derived query's {@link DerivedCut}. */
     private static final String DERIVED = "derived";
 
+    /** The member that has a shared query's {@link CompiledQuery#sharedColumns}. */
+    private static final String SHARED_COLUMNS = "sharedColumns";
+
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -50,6 +56,19 @@ final class CutQueryCodec {
                 description,
                 uploads,
                 query.sources().sources().stream().map(DerivedCut.Source::query).toList());
+    }
+
+    static StoredQueryDecomposition withSharedColumns(
+            StoredQueryDecomposition stored, SortedMap<String, Integer> places) {
+        String description = read(stored, ObjectNode.class)
+                .set(SHARED_COLUMNS, JSON.valueToTree(places))
+                .toString();
+        return new StoredQueryDecomposition(stored.parts(), stored.hasOuterSql(), description, stored.lookups());
+    }
+
+    static Optional<Map<String, Integer>> loadSharedColumns(StoredQueryDecomposition stored) {
+        return Optional.ofNullable(read(stored, JsonNode.class).get(SHARED_COLUMNS))
+                .map(places -> JSON.convertValue(places, new TypeReference<>() {}));
     }
 
     private static ObjectNode descriptionOf(CutQuery cut) {

@@ -2,6 +2,7 @@ package skycube.outer.hub;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Digest;
@@ -37,13 +38,13 @@ final class SourceScan implements AnswersScan.Listener, AutoCloseable {
         layout = new AnswersLayout(standing.cutOf(source).columns());
         var use = new QueryCutter.TableUse(
                 new TableName(AnswersTable.SCHEMA, source.name()),
-                new AnswersTable(hub, standing, List.of(period)),
+                new AnswersTable(hub, standing, List.of(period), _ -> Optional.empty()),
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 "true",
                 KeyFilter.ALL,
                 false);
-        scan = new AnswersScan(hub, standing, source, layout, use, memory, this);
+        scan = new AnswersScan(hub, standing, source, layout, use, memory, this, Optional.empty());
     }
 
     /** Finds those windows that start before {@code to}. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +31,17 @@ import skycube.outer.UnansweredException;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.RowLocations;
+import skycube.outer.cut.SharingCheck;
 import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.tree.Trees;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
+import skycube.sql.RowLevelAccessFilter;
 import skycube.sql.SqlException;
 import skycube.wire.Feature;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 
@@ -67,6 +71,8 @@ public final class StandingAnswerService {
     static final String BEHIND_REVISION =
             "this hub has yet to make an answer that is as new as that revision; ask again, or ask the other hub";
 
+    private record SharedRead(long definition, String condition) {}
+
     private final Supplier<Schema> schema;
     private final HubThreadCaller hub;
     private final Lookups lookups;
@@ -77,6 +83,11 @@ public final class StandingAnswerService {
     private final ScanMemory scanMemory;
     private final DerivedAnswers derived;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(COMPILED_KEPT)
+            .build();
+
+    private final Cache<SharedRead, Optional<SharedAnswerFilter>> sharedFilters = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(COMPILED_KEPT)
             .build();
@@ -107,8 +118,16 @@ public final class StandingAnswerService {
 
     /** @throws SqlException if the text is refused */
     public Prepared prepare(String sql, ReaderScope scope) throws InterruptedException {
+        return prepare(sql, scope, false);
+    }
+
+    /** @throws SqlException if the text is refused, or if it is to be shared and cannot be */
+    public Prepared prepare(String sql, ReaderScope scope, boolean isShared) throws InterruptedException {
         if (SiteDialectCheck.planOf(schema.get(), sql).isPresent()) {
             Plan plan = Plan.compileStanding(schema.get(), sql);
+            if (isShared && plan.limit().isPresent()) {
+                throw new SqlException(SharingCheck.refusalOf("a LIMIT"), 1, 1);
+            }
             return scope.isLimited()
                     ? stored(scope.restrict(CutQuery.of(plan), schema.get()), List.of())
                     : new Prepared(CutQuery.of(plan), Optional.empty(), List.of(plan));
@@ -127,6 +146,10 @@ public final class StandingAnswerService {
                             sql)
                     : Optional.empty();
             if (overAnswers.orElse(null) instanceof QueryCutter.Derived query) {
+                if (isShared) {
+                    throw new SqlException(
+                            "a query over answers cannot be shared; share the query that it reads", 1, 1);
+                }
                 return new Prepared(
                         query.cut(),
                         Optional.of(CutQueryCodec.store(
@@ -148,9 +171,21 @@ public final class StandingAnswerService {
                         1,
                         1);
             }
-            return stored(
+            Prepared prepared = stored(
                     scope.restrict(cut, schema.get()),
                     cut.tables().stream().map(uploads::get).toList());
+            if (!isShared) {
+                return prepared;
+            }
+            SortedMap<String, Integer> places = QueryCutter.sharedColumnsOf(
+                    session,
+                    schema.get(),
+                    name -> Optional.ofNullable(uploads.get(name)).map(lookups::upload),
+                    sql);
+            return new Prepared(
+                    prepared.cut(),
+                    prepared.stored().map(own -> CutQueryCodec.withSharedColumns(own, places)),
+                    prepared.plans());
         }
     }
 
@@ -253,15 +288,31 @@ public final class StandingAnswerService {
      */
     public boolean follow(
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
-        return it.follow(name, from, follower, (query, start, one) -> {
-            String seen = PartAnswers.fitted(it, query, after);
-            if (query.isDerived()) {
-                return derived.follow(it, query, start, seen, one, now);
-            }
-            return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
-                    ? new OuterFollower(this, hub, query, seen, one, it.time(now)).follow(it, start)
-                    : it.followPart(query, start, seen, one);
-        });
+        return it.follow(
+                name, from, follower, (query, start, one) -> followDefinition(it, query, start, after, one, now));
+    }
+
+    boolean followDefinition(
+            Hub it, QueryDefinition query, OptionalLong start, @Nullable String after, AnswerFollower one, Now now) {
+        String seen = PartAnswers.fitted(it, query, after);
+        if (query.isDerived()) {
+            return derived.follow(it, query, start, seen, one, now);
+        }
+        return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
+                ? new OuterFollower(this, hub, query, seen, one, it.time(now)).follow(it, start)
+                : it.followPart(query, start, seen, one);
+    }
+
+    /** It is empty if a reader with that condition cannot read the definition, or if the schema lacks one of its columns. */
+    Optional<SharedAnswerFilter> sharedFilter(QueryDefinition query, String condition, Supplier<Fleet> fleet) {
+        try {
+            return sharedFilters.get(
+                    new SharedRead(query.id(), condition),
+                    _ -> SharedAnswerFilter.of(
+                            compile(query), RowLevelAccessFilter.of(schema.get(), condition), fleet));
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
     }
 
     /** The query's answer from those of its parts. */

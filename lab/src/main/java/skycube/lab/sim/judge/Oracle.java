@@ -45,9 +45,14 @@ public final class Oracle {
                 .toList();
     }
 
+    /** It checks nothing. */
+    public FullyReadAnswer read(Answer answer, long now) {
+        return new FullyReadAnswer(question, answer, now);
+    }
+
     /** @param mustBeOfUse whether the promised floors for degraded answers bind just now */
     public FullyReadAnswer check(Answer answer, boolean mustBeOfUse, long now) {
-        var revision = new FullyReadAnswer(question, answer, now);
+        FullyReadAnswer revision = read(answer, now);
         revision.requireWellFormed();
         List<SiteReceiptHistory> sites = sites();
         WindowRegions regions = judge.regionsIn(answer.window(), question);

@@ -28,6 +28,8 @@ public enum Promise {
     EXACT_IS_THE_TRUTH,
     /** The truth lies within the bounds of rows, of {@code unlisted} and of rollups. */
     BOUNDS_HOLD,
+    /** A token with a condition gets no site, rollup or bound of a shared query that tells of other rows. */
+    CUSTOMERS_SEE_ONLY_THEIR_ROWS,
     /** At one hub, across its restarts, and across hubs with {@code after}. */
     REVISIONS_NEVER_REGRESS,
     /** {@code after} is answered within 15 s on healthy links. */

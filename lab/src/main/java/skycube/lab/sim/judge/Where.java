@@ -11,6 +11,13 @@ public record Where(String sql, Predicate<SiteLocation> covers, Predicate<Logged
         return new Where(sql, _ -> true, test);
     }
 
+    public Where and(Where other) {
+        return new Where(
+                sql.isEmpty() ? other.sql : "(%s) AND (%s)".formatted(sql, other.sql),
+                covers.and(other.covers),
+                test.and(other.test));
+    }
+
     public static Where places(String sql, Predicate<SiteLocation> covers) {
         return new Where(sql, covers, hit -> covers.test(hit.place()));
     }
