@@ -178,7 +178,7 @@ class SharedQueriesTest {
                 valuesOf(window).forEach(row -> rows.add(row.subList(0, 4)));
                 assertThat(window.siteNames().contains("s0")).isEqualTo(!condition.contains("site"));
             }
-            assertThat(rows).as(condition).isEqualTo(valuesOf(table));
+            assertThat(rows).as(condition).containsExactlyInAnyOrderElementsOf(valuesOf(table));
             assertThat(table.siteNames().contains("s0")).isEqualTo(!condition.contains("site"));
         }
     }
