@@ -47,3 +47,25 @@ The lower one was 1 to 10,399 where the truth was up to 3.2 million, since sites
 
 A part's rows are sorted by their keys, so `PartRows` counts each group's run on the way to DuckDB, which never sees a value. One question then counted 8,000,001 addresses exactly in 22 s, with 1 GB of heap
 and all eight nodes on three cores. Values that share a part with other further keys, and those under grouping sets, are still counted by DuckDB.
+
+## By domain: a design that is not built
+
+`count(DISTINCT client)` for each of 50,000 domains sends 1.7 million pairs, which take 9,288 kB a site-minute. A model with the product's pages and codec, which takes the homes as known and meets no faults, gives:
+
+| clients that use a second site | all pairs, kB | by homes, kB | of which counts | bounds before the seal |
+| --- | ---: | ---: | ---: | ---: |
+| 0.3% | 8,455 | 110 | 15 | 0.3% wide |
+| 3% | 8,641 | 718 | 15 | 2.8% |
+| 30% | 10,518 | 5,449 | 15 | 27.7% |
+
+[Rank searches](rank-searches.md) remove two of the four obstacles above. Their replies are stored under a digest of the orders, so homes can be chosen anew **within each sealed window**, and nobody has to agree on them beforehand:
+
+1. Each site sends its distinct count of each group, by place, and its number of pairs for each network.
+2. The hub makes the site with the most pairs a network's home. If over about 40% of all pairs would be strays, it asks for every value as today. Values without homes then cost one round more than now.
+3. Sites send their pairs of other sites' networks. The hub passes each to its home once, which replies with a bit: whether it has counted that pair too.
+4. A group's count is the homes' counts, plus the strays that no home had.
+
+By estimate, the first two rounds add 100 kB for 25,000 networks, which leaves the total under 1,000. Live bounds would stay as they are today under `"live": "bounded"`: the narrow ones in the table need homes before the seal.
+
+What is still missing is in the SQL and the cube, and is why this is left out. A plan has no slot for a distinct count, so the cutter must keep the value as a key, and a final stores every pair. A site's pairs must be read from its panes without
+crossing, and need not fit its heap. An order of 350 kB must also be paced, which no order is today.
