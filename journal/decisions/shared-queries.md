@@ -30,3 +30,7 @@ the customer sees as equal coverage.
 **Queries over answers** are neither shared nor added by a customer over a shared query. Their source can be replaced later by one whose `domain` is an alias, and merged runs of windows are cached for all readers.
 
 **Faults.** In every seed, a third of the queries that can be shared have a `SimulatedCustomer`, whose view of each revision is recounted, and checked against regress and caps.
+With the bounds passed on unchanged as a planted bug, the judge failed within the first 12 seeds that we tried.
+
+**Cost.** A customer's 3 rows of a 50,000-row listing take 18 ms while the window is open, 30 ms when it is final, and 58 ms just after a restart. The operator's first page takes 6 ms.
+These are medians of 40 reads, from one run on three cores of a busy machine. Each read scans all keys. An index for each revision would be the next step, and was not tried.
