@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -283,7 +284,7 @@ public final class SharedPlans implements KnownViews {
                     inheritors.stream().map(LiveQueryState::definition).toList();
             inheritors.forEach(LiveQueryState::disconnectFollowers);
             update(definitions, List.of());
-            definitions.forEach(definition -> add(definition, true));
+            definitions.forEach(definition -> add(definition, compile(definition), true));
         }
     }
 
@@ -321,8 +322,8 @@ public final class SharedPlans implements KnownViews {
         Predicate<QueryDefinition> mayInherit =
                 query -> query.createdAt() >= inheritsBefore || unconfirmed.contains(query);
         update(live, List.of());
-        live.stream().filter(mayInherit.negate()).forEach(query -> add(query, false));
-        live.stream().filter(mayInherit).forEach(query -> add(query, !query.isLookBack()));
+        live.stream().filter(mayInherit.negate()).forEach(query -> add(query, compile(query), false));
+        live.stream().filter(mayInherit).forEach(query -> add(query, compile(query), !query.isLookBack()));
     }
 
     /** A query that is in both lists goes on as it is. */
@@ -370,9 +371,16 @@ public final class SharedPlans implements KnownViews {
                     unfit.remove(definition.id());
                     query(definition).ifPresent(this::remove);
                 });
+        Predicate<QueryDefinition> isNew = one -> !queries.containsKey(one.id()) && !unfit.containsKey(one.id());
+        // Compiling the whole catalog on one thread would be half of a hub's start.
+        Iterator<Optional<Plan>> plans = added.parallelStream()
+                .map(one -> isNew.test(one) ? compile(one) : Optional.<Plan>empty())
+                .toList()
+                .iterator();
         for (QueryDefinition definition : added) {
-            if (!queries.containsKey(definition.id()) && !unfit.containsKey(definition.id())) {
-                add(definition, !definition.isLookBack() && definition.createdAt() < diskLostAt);
+            Optional<Plan> plan = plans.next();
+            if (isNew.test(definition)) {
+                add(definition, plan, !definition.isLookBack() && definition.createdAt() < diskLostAt);
                 if (!definition.isLookBack()) {
                     newQueriesFrom =
                             Math.min(newQueriesFrom, definition.windows().first());
@@ -457,16 +465,23 @@ public final class SharedPlans implements KnownViews {
         }
     }
 
-    private void add(QueryDefinition definition, boolean mayHaveOtherFinals) {
-        Plan plan;
+    /** Any thread may call it while the hub's waits. */
+    private Optional<Plan> compile(QueryDefinition definition) {
         try {
-            plan = SlidingPanePolicy.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql()));
+            return Optional.of(
+                    SlidingPanePolicy.planFor(definition, Plan.compileStored(fleet.schema(), definition.sql())));
         } catch (RuntimeException | StackOverflowError e) {
             // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
             LOG.warn(
                     "The query {} cannot be compiled for this hub's schema, and is not answered: {}",
                     definition.name(),
                     e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private void add(QueryDefinition definition, Optional<Plan> compiled, boolean mayHaveOtherFinals) {
+        if (!(compiled.orElse(null) instanceof Plan plan)) {
             unfit.put(definition.id(), definition);
             return;
         }
