@@ -148,6 +148,7 @@
 - [When a site comes back](decisions/return.md)
 - [When the hub is the limit](decisions/hub-capacity.md)
 - [Whose folder, whose certificate, and which state](decisions/identity.md)
+- [Why a hub that restarts in a flood stayed stale](decisions/restart-in-a-flood.md)
 
 ### the link
 

@@ -5,7 +5,7 @@ Area: the hub.
 **Question.** [One run](../decisions/hub-turn.md) at 150 sites was 103 s stale after a hub was killed in a flood. Is that new?
 
 **It is not new, and it needs no large fleet.** At 60 sites, 0.3.0 (beba6a27) and a97f9499 both break the 15 s, by about as much. Neither had recovered
-when the recording ended, about 100 s after the hub's restart. The cause was not found.
+when the recording ended, about 100 s after the hub's restart. The cause was [found later](../decisions/restart-in-a-flood.md), and was mostly the lab's.
 
 ## The runs
 
