@@ -54,7 +54,7 @@ class QueryWatchTest {
 
     private String definition() {
         return """
-                {"name": "q", "id": "%d", "slide": "5s"}""".formatted(isReplacedAfterFirstStream ? streams : 0);
+                {"name": "q", "id": "%d", "from": 0, "window": "5s", "slide": "5s"}""".formatted(isReplacedAfterFirstStream ? streams : 0);
     }
 
     private List<Long> finalsShownAfter(long... inFirstStream) throws Exception {
