@@ -20,7 +20,10 @@ public enum Feature {
     /** A hub tells the time to a site whose clocks may be wrong, by {@link VoteRequest.TellTime}. */
     FLEET_TIME(10),
 
-    /** A frame may code the small counts of its large tables in a stream of their own, which a hub decodes faster. */
+    /**
+     * A frame may code the small counts of its large tables in a stream of their own, which a hub decodes faster. Such a frame may also
+     * leave out counts that other views have sent, and code a sum of squares against its sum.
+     */
     SYMBOL_STREAMS(10),
 
     /** A hub stores which of a query's windows are parked, so that a start need not evaluate them. */

@@ -91,6 +91,13 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--bundles", description = "Adds families of queries that differ in a constant, and come and go.")
     private boolean bundles;
 
+    // Finds bugs in how the codec treats large tables, which the usual few keys never make. It is off so that recorded
+    // seeds keep their bytes. Turn it on after a change to the codec. See journal/decisions/same-keys.md.
+    @Option(
+            names = "--siblings",
+            description = "Asks listings with the same keys, and codes their tables as large ones.")
+    private boolean siblings;
+
     // Finds bugs in what a new leader reports while it loads. It is off so that recorded seeds keep their faults. Turn
     // it on
     // after a change to loads or to a chain's start. See journal/decisions/failover.md.
@@ -220,7 +227,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario base = ranks ? RankSearchScenarios.in(draw(seed)) : draw(seed);
+        Scenario plain = siblings ? SiblingListingScenarios.in(draw(seed)) : draw(seed);
+        TestHooks hooks = siblings ? SiblingListingScenarios.HOOKS : TestHooks.UNTOUCHED;
+        Scenario base = ranks ? RankSearchScenarios.in(plain) : plain;
         Scenario drawn = sliding ? SlidingQueryScenarios.withManySlides(base) : base;
         Scenario asked = panes ? SlidingQueryScenarios.in(drawn) : drawn;
         Scenario bundled = bundles ? BundleScenarios.in(asked) : asked;
@@ -237,10 +246,10 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             }
         };
         Outcome outcome = leases
-                ? Simulation.runWithLeases(scenario, TestHooks.UNTOUCHED, audience)
+                ? Simulation.runWithLeases(scenario, hooks, audience)
                 : edits
-                        ? Simulation.runWithEdits(scenario, TestHooks.UNTOUCHED, audience)
-                        : Simulation.run(scenario, TestHooks.UNTOUCHED, audience);
+                        ? Simulation.runWithEdits(scenario, hooks, audience)
+                        : Simulation.run(scenario, hooks, audience);
         if (trace && outcome.violation().isEmpty()) {
             outcome.diary().forEach(System.out::println);
         }

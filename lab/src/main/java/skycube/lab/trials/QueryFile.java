@@ -9,9 +9,10 @@ import java.util.regex.Pattern;
 import skycube.app.CommandFailure;
 import skycube.lab.traffic.Query;
 
-/** Reads a trial's queries from lines of the form {@code NAME WINDOW[/SLIDE] [bounded] SQL}, with the times in seconds. */
+/** Reads a trial's queries from lines of the form {@code NAME WINDOW[/SLIDE][@REFRESH] [bounded] SQL}, with the times in seconds. */
 final class QueryFile {
-    private static final Pattern LINE = Pattern.compile("(\\S+) +(\\d{1,5})(?:/(\\d{1,5}))? +(bounded +)?(.+)");
+    private static final Pattern LINE =
+            Pattern.compile("(\\S+) +(\\d{1,5})(?:/(\\d{1,5}))?(?:@(\\d{1,2}))? +(bounded +)?(.+)");
 
     private QueryFile() {}
 
@@ -30,11 +31,12 @@ final class QueryFile {
     private static Query parse(String line) {
         Matcher parts = LINE.matcher(line);
         if (!parts.matches()) {
-            throw new CommandFailure("expected NAME WINDOW[/SLIDE] [bounded] SQL, found " + line);
+            throw new CommandFailure("expected NAME WINDOW[/SLIDE][@REFRESH] [bounded] SQL, found " + line);
         }
         int window = Integer.parseInt(parts.group(2));
         int slide = parts.group(3) == null ? window : Integer.parseInt(parts.group(3));
-        Query query = new Query(parts.group(1), parts.group(5), window).withWindow(window, slide);
-        return parts.group(4) == null ? query : query.bounded();
+        Query query = new Query(parts.group(1), parts.group(6), window).withWindow(window, slide);
+        query = parts.group(4) == null ? query : query.withRefresh(Integer.parseInt(parts.group(4)));
+        return parts.group(5) == null ? query : query.bounded();
     }
 }

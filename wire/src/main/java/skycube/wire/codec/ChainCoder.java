@@ -22,7 +22,11 @@ final class ChainCoder {
     private boolean isFrameBegun;
 
     ChainCoder(long memoryBytes) {
-        memory = new ModelMemory(memoryBytes);
+        this(new ModelMemory(memoryBytes));
+    }
+
+    ChainCoder(ModelMemory memory) {
+        this.memory = memory;
         statuses = new StatusCoder(fields, memory);
     }
 

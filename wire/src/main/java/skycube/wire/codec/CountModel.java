@@ -1,5 +1,7 @@
 package skycube.wire.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Codes each key's count of records by its <em>rate</em>, times the {@link TrafficVolume} that it has had since it was last accounted for.
  *
@@ -65,8 +67,12 @@ final class CountModel {
         return rates > 0 ? Math.max(records, 0.5) / rates : 0;
     }
 
-    /** Codes a count for every known key, and lists those whose count is not zero. Returns how many those are. */
-    int codeAll(RangeCoder coder, TableCellBuffer listing, int known, TableContext occasion) {
+    /**
+     * Codes a count for every known key, and lists those whose count is not zero. Returns how many those are.
+     *
+     * @param sent the counts by slot, if {@link RecentCounts} has them. The rates still learn, since this lane may go first next time.
+     */
+    int codeAll(RangeCoder coder, TableCellBuffer listing, int known, long @Nullable [] sent, TableContext occasion) {
         ofAll.beginTable(occasion);
         int cell = 0;
         for (int first = 0; first < known; first += ValueBatch.CAPACITY) {
@@ -80,7 +86,7 @@ final class CountModel {
             }
             if (roster.isLarge() && coder.hasSymbolStream()) {
                 expectRun(first, size);
-                ofAll.code(coder, size, null, 0);
+                codeUnlessSent(coder, ofAll, size, sent);
                 learnRun(first, size);
             } else {
                 codeBatch(coder, ofAll, size, 0);
@@ -103,8 +109,8 @@ final class CountModel {
         }
     }
 
-    /** Codes the counts of the cells whose keys are new. */
-    void codeNew(RangeCoder coder, TableCellBuffer listing, TableContext occasion) {
+    /** Codes the counts of the cells whose keys are new. See {@link #codeAll}. */
+    void codeNew(RangeCoder coder, TableCellBuffer listing, long @Nullable [] sent, TableContext occasion) {
         ofNew.beginTable(occasion);
         long[] counts = listing.columns[0];
 
@@ -113,7 +119,7 @@ final class CountModel {
             float mean = 2 * Float.intBitsToFloat((int) usualFirst.get() & -(1 << 23));
             batch.expect(0, slot, mean, 2 * mean * mean, cell == listing.firstNew ? 0 : counts[cell - 1] > 1 ? 1 : 2);
             batch.values[0] = counts[cell];
-            ofNew.code(coder, 1, null, 0);
+            codeUnlessSent(coder, ofNew, 1, sent);
             counts[cell] = batch.values[0];
             usualFirst.add(Float.floatToIntBits(Math.max(1, counts[cell])));
             int at = slot * roster.floatsPerKey;
@@ -146,6 +152,16 @@ final class CountModel {
         agreement = counted = expected = 0;
         witnesses = 0;
         return found;
+    }
+
+    /** The batch has a run of slots. */
+    private void codeUnlessSent(RangeCoder coder, ValueCoder values, int size, long @Nullable [] sent) {
+        if (sent == null) {
+            values.code(coder, size, null, 0);
+        } else {
+            System.arraycopy(sent, batch.slots[0], batch.values, 0, size);
+            coder.witness(batch.values, size);
+        }
     }
 
     /** Adds the keys of the batch that have records to the listing from that cell on. Returns the next cell. */

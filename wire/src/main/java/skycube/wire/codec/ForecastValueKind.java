@@ -13,7 +13,9 @@ enum ForecastValueKind {
     FILTERED_COUNT,
     SUM,
     MIN,
-    MAX;
+    MAX,
+    /** What a sum of squares has above the least that its count and sum allow. */
+    SQUARES;
 
     boolean isAmount() {
         return this == SUM || this == MIN || this == MAX;

@@ -19,12 +19,12 @@ final class KnownKeys {
     private static final int LEAST_FLOAT = Float.floatToIntBits(0x1p-22f);
     private static final int DROPPED_BITS = 13;
 
-    private static final int LARGE_KEYS = 4_096;
     private static final float BUSY_MEAN = 128;
 
     final int columns;
     final int floatsPerKey;
 
+    private final int largeKeys;
     private int size;
     private int[] names = {};
     /** From the top: 6 bits for its last miss, 10 for the blocks since it was listed, 8 for its listings, and 1 for each of the last 8. */
@@ -48,7 +48,8 @@ final class KnownKeys {
         }
     }
 
-    KnownKeys(int columns, int floatsPerKey) {
+    KnownKeys(int columns, int floatsPerKey, int largeKeys) {
+        this.largeKeys = largeKeys;
         this.columns = columns;
         this.floatsPerKey = floatsPerKey;
     }
@@ -67,7 +68,7 @@ final class KnownKeys {
 
     /** A large lane has statistics of its own, and saves time where the bytes hardly suffer. */
     boolean isLarge() {
-        return size > LARGE_KEYS;
+        return size > largeKeys;
     }
 
     /** Whether a value should teach the lane how its values spread. In a large lane the busy keys and every eighth other will do. */
@@ -77,9 +78,13 @@ final class KnownKeys {
 
     /** It is the same in every lane that has the key. */
     int hash(int slot, int seed) {
+        return hash(names, slot * columns, columns, seed);
+    }
+
+    static int hash(int[] names, int from, int columns, int seed) {
         int hash = seed;
         for (int column = 0; column < columns; column++) {
-            hash = hash * 0x9e3779b1 + name(slot, column);
+            hash = hash * 0x9e3779b1 + names[from + column];
         }
         return hash;
     }
@@ -137,6 +142,13 @@ final class KnownKeys {
     /** Whether the float has never been set. It is then next to zero. */
     boolean isBlank(int at) {
         return floats[at] == 0;
+    }
+
+    /** Makes that many of every key's floats blank, from that one on. */
+    void blank(int offset, int count) {
+        for (int at = offset; at < size * floatsPerKey; at += floatsPerKey) {
+            Arrays.fill(floats, at, at + count, (char) 0);
+        }
     }
 
     /** By how many deviations the key's count last missed, from -2 to 2. */

@@ -25,6 +25,9 @@ public final class LearningCodec implements FrameCodec {
     /** Keys and names, as {@link ModelMemory} counts them: about 750,000 domains of a view with two measures. */
     public static final long DEFAULT_MEMORY_BYTES = 36 << 20;
 
+    /** A lane with more keys than this is large. */
+    static final int LARGE_KEYS = 4_096;
+
     /** "SKY" and the version, which must change with anything that the models do. */
     private static final int MAGIC = 0x534b5905;
 
@@ -33,6 +36,7 @@ public final class LearningCodec implements FrameCodec {
 
     private final long memoryBytes;
     private final DecodingLimit limit;
+    private final int largeKeys;
 
     public LearningCodec() {
         this(DEFAULT_MEMORY_BYTES);
@@ -44,14 +48,20 @@ public final class LearningCodec implements FrameCodec {
     }
 
     public LearningCodec(long memoryBytes, DecodingLimit limit) {
+        this(memoryBytes, limit, LARGE_KEYS);
+    }
+
+    /** @param largeKeys part of the format too. A simulation lowers it, so that its few keys are coded as thousands would be. */
+    public LearningCodec(long memoryBytes, DecodingLimit limit, int largeKeys) {
         this.memoryBytes = memoryBytes;
         this.limit = limit;
+        this.largeKeys = largeKeys;
     }
 
     @Override
     public Encoder encoder() {
         return new Encoder() {
-            private final ChainCoder chain = new ChainCoder(memoryBytes);
+            private final ChainCoder chain = new ChainCoder(new ModelMemory(memoryBytes, largeKeys));
             private RangeEncoder coder = new RangeEncoder();
             private int checksum = MAGIC;
 
@@ -85,7 +95,7 @@ public final class LearningCodec implements FrameCodec {
     @Override
     public Decoder decoder() {
         return new Decoder() {
-            private final ChainCoder chain = new ChainCoder(memoryBytes);
+            private final ChainCoder chain = new ChainCoder(new ModelMemory(memoryBytes, largeKeys));
             private int checksum = MAGIC;
 
             @Override

@@ -18,10 +18,14 @@ final class ModelMemory {
     private static final int GRADES = 160;
     private static final int STALE_AFTER_FRAMES = 64;
 
+    /** See {@link KnownKeys#isLarge}. */
+    final int largeKeys;
+
     final NameDictionary names = new NameDictionary();
     final HashedBitModel odds = new HashedBitModel(24);
     final ValueBatch batch = new ValueBatch();
     final LastValueCache echoes = new LastValueCache();
+    final RecentCounts recentCounts;
     final DirectBitModel echoChances = new DirectBitModel(ForecastValueKind.values().length * ValueCoder.ECHO_CONTEXTS);
     final DirectBitModel listingChances = new DirectBitModel(KeyPresenceCoder.CONTEXTS);
     final DirectBitModel emptyChances = new DirectBitModel(FilteredCountModel.EMPTY_CONTEXTS);
@@ -46,7 +50,13 @@ final class ModelMemory {
     private long sweeps;
 
     ModelMemory(long budgetBytes) {
+        this(budgetBytes, LearningCodec.LARGE_KEYS);
+    }
+
+    ModelMemory(long budgetBytes, int largeKeys) {
+        this.largeKeys = largeKeys;
         this.budgetBytes = budgetBytes;
+        recentCounts = new RecentCounts(odds, budgetBytes / 8);
     }
 
     long frames() {
@@ -138,6 +148,7 @@ final class ModelMemory {
         lanes.values().forEach(lane -> lane.roster.markNames(used));
         int[] numbers = names.retain(used);
         usedNameBytes = names.memoryBytes();
+        recentCounts.clear();
         lanes.values().forEach(lane -> lane.roster.renumber(numbers));
     }
 

@@ -37,6 +37,11 @@ abstract sealed class RangeCoder permits RangeEncoder, RangeDecoder {
     /** Whether the frame may have {@link #symbols}. */
     abstract boolean hasSymbolStream();
 
+    /** The same, and if so the frame gets a stream even without any symbols. That is how a decoder knows the answer. */
+    boolean claimSymbolStream() {
+        return hasSymbolStream();
+    }
+
     /** At most a batch of symbols, each by the table of its context. They bypass the range coder. A decoder fills them in. */
     abstract void symbols(char[][] tables, int[] contexts, int[] symbols, int size);
 

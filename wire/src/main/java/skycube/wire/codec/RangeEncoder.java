@@ -16,6 +16,7 @@ final class RangeEncoder extends RangeCoder {
 
     private final SymbolStreamEncoder stream = new SymbolStreamEncoder();
     private final boolean mayUseStream;
+    private boolean isStreamClaimed;
 
     RangeEncoder() {
         this(false);
@@ -29,13 +30,19 @@ final class RangeEncoder extends RangeCoder {
         return size + rawBytes.size() + stream.size();
     }
 
-    /** A frame without any {@link #symbols} is the same as if it could not have had them. */
+    /** A frame that has neither {@link #symbols} nor claimed the stream is the same as if it could not have had one. */
     boolean hasUsedStream() {
-        return !stream.isEmpty();
+        return isStreamClaimed || !stream.isEmpty();
     }
 
     @Override
     boolean hasSymbolStream() {
+        return mayUseStream;
+    }
+
+    @Override
+    boolean claimSymbolStream() {
+        isStreamClaimed = mayUseStream;
         return mayUseStream;
     }
 

@@ -48,6 +48,15 @@ final class TableCellBuffer {
         return cell == size;
     }
 
+    /** Whether these are its records, by slot, with none for a key that it does not list. */
+    boolean hasCounts(long[] bySlot) {
+        long[] own = new long[bySlot.length];
+        for (int cell = 0; cell < size; cell++) {
+            own[slots[cell]] = columns[0][cell];
+        }
+        return Arrays.equals(own, bySlot);
+    }
+
     /** The values of a measure. Call it once the size is known. */
     long[] column(int measure) {
         if (columns[measure].length < size) {

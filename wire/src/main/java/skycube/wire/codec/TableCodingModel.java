@@ -19,9 +19,10 @@ import skycube.wire.NumberedCells;
  * <pre>
  * the number of new keys, and if there are any: the new names, and the new keys
  * its form, and if the lane knows keys, the exposure
+ * in a large lane: whether its counts are a sum of {@link RecentCounts}, and are left out below
  * the count of every known key; or else which of them are listed, and the counts of those
  * the counts of the new keys
- * each further measure of all cells
+ * each further measure of all cells ({@link MeasureColumns})
  * for each sum whose word has stopped: whether it is known in full, and if so its bits
  * </pre>
  */
@@ -63,8 +64,9 @@ final class TableCodingModel {
     private final List<Fold> folds;
     private final TrafficVolume exposure;
     private final CountModel rates;
+    private final RecentCounts.Usefulness usefulness = new RecentCounts.Usefulness();
 
-    private final MeasureModel[] measures;
+    private final MeasureColumns measures;
     /** Most lanes never need it. */
     private @Nullable KeyPresenceCoder listedKeys;
     /** The encoder's index from keys to slots, rebuilt when keys were forgotten. */
@@ -89,17 +91,12 @@ final class TableCodingModel {
         this.id = id;
         this.types = types;
         this.folds = folds;
-        measures = new MeasureModel[Math.max(0, width() - 1)];
-        int[] offsets = new int[measures.length + 1];
-        Arrays.setAll(
-                offsets,
-                index -> index == 0 ? CountModel.FLOATS : offsets[index - 1] + MeasureModel.floatsOf(folds.get(index)));
-        roster = new KnownKeys(Math.max(1, types.size()), offsets[measures.length]);
+        int[] offsets = MeasureColumns.offsetsOf(folds);
+        roster = new KnownKeys(Math.max(1, types.size()), offsets[offsets.length - 1], memory.largeKeys);
         exposure = new TrafficVolume(memory.odds);
         rates = new CountModel(
                 memory, roster, exposure, id.table() >= 0 ? ForecastValueKind.BUCKET : ForecastValueKind.COUNT);
-
-        Arrays.setAll(measures, index -> measure(folds.get(index + 1), offsets[index]));
+        measures = new MeasureColumns(memory, roster, folds, offsets);
     }
 
     int width() {
@@ -126,9 +123,7 @@ final class TableCodingModel {
         codeCounts(coder, listing, known, occasion);
         long keyBytes = roster.keyBytes(listing, memory.names);
         coder.spend(keyBytes + (8L * width() + 8) * listing.size);
-        for (int measure = 1; measure < width(); measure++) {
-            measures[measure - 1].code(coder, listing, listing.column(measure), occasion);
-        }
+        measures.code(coder, listing, occasion);
         var cells = new NumberedCells(
                 roster.snapshot(memory.names),
                 listing.size,
@@ -151,12 +146,6 @@ final class TableCodingModel {
         int before = roster.size();
         roster.retain(keeps);
         slots = roster.size() == before ? slots : null;
-    }
-
-    private MeasureModel measure(Fold fold, int offset) {
-        return MeasureModel.isShare(fold)
-                ? new FilteredCountModel(memory, roster, offset)
-                : new SumModel(memory, roster, offset, fold);
     }
 
     private void introduce(RangeCoder coder, TableEncodingChoices draft) {
@@ -193,25 +182,36 @@ final class TableCodingModel {
                 occasion,
                 known == 0 ? 0 : 1 + usualRecords,
                 () -> rates.fit(listing, known, occasion.isComplete()));
-        listing.firstNew = codeKnown(coder, form, listing, known, occasion);
+        boolean mayRepeat = form == Form.ALL_COUNTS && roster.isLarge() && coder.claimSymbolStream();
+        long[] sent = mayRepeat ? memory.recentCounts.code(coder, usefulness, roster, listing) : null;
+        listing.firstNew = codeKnown(coder, form, listing, known, sent, occasion);
         listing.size = listing.firstNew;
         listing.reserve(coder, listing.size + roster.size() - known);
         for (int slot = known; slot < roster.size(); slot++) {
             listing.slots[listing.size++] = slot;
         }
         if (listing.firstNew < listing.size) {
-            rates.codeNew(coder, listing, occasion);
+            rates.codeNew(coder, listing, sent, occasion);
+        }
+        if (mayRepeat && sent == null) {
+            memory.recentCounts.add(coder, usefulness, roster, listing);
         }
         lastExposure = rates.endTable(occasion);
     }
 
-    private int codeKnown(RangeCoder coder, Form form, TableCellBuffer listing, int known, TableContext occasion) {
+    private int codeKnown(
+            RangeCoder coder,
+            Form form,
+            TableCellBuffer listing,
+            int known,
+            long @Nullable [] sent,
+            TableContext occasion) {
         if (form != Form.GAPS) {
             coder.spend(4L * known);
             listing.reserve(coder, Math.min(roster.size(), lastCells + lastCells / 8 + ValueBatch.CAPACITY));
         }
         if (form == Form.ALL_COUNTS) {
-            return rates.codeAll(coder, listing, known, occasion);
+            return rates.codeAll(coder, listing, known, sent, occasion);
         }
         if (form == Form.BITS && exposure.beginsWindow()) {
             rates.beginWindow(known);

@@ -20,6 +20,10 @@
  * SmallCountCoder}, {@code SymbolStreamDecoder}). A hub then decodes a listing of counts in 0.5 to 0.6 of the time,
  * for 0.3% more bytes (journal/decisions/symbol-streams.md).
  *
+ * <p>Such a frame has two more models. A large table leaves out its counts if they are a sum or difference of up to
+ * twelve tables before it, of any views and frames ({@code RecentCounts}). And a sum of squares is coded against its
+ * count and sum, from 257 cells on ({@code MeasureColumns}). See journal/decisions/same-keys.md.
+ *
  * <p>The body holds raw bits, and then range-coded choices, each with a probability that both ends compute from the
  * same model. So any change to a model needs a new version, and a test pins the bytes. Each model is written once and
  * run by both ends (see {@code RangeCoder}).
@@ -30,7 +34,7 @@
  * outline  one that another view has had at this position; or slowed, each block's regime and windows, each status's window and marks
  * block    a table of groups, a table for each histogram
  * rest     [ caps, totals, pressed, [ a table of coarse groups, caps ], { relative cap }, [ a filter of keys ] ], { split }
- * table    [ new names, new keys ], form, exposure, [ which known keys are listed ], a column of counts, a column for each further measure
+ * table    [ new names, new keys ], form, exposure, [ recent tables ], [ which known keys are listed ], [ a column of counts ], a column for each further measure
  * </pre>
  *
  * <table>
@@ -77,6 +81,8 @@
  *   <tr><td>keys and names <td>36 MiB, counted alike at both ends <td>the least valuable quarter is forgotten
  *   <tr><td>learned odds <td>two tables of 2 MiB, one more and 1 MiB of letters for names; they grow on demand
  *       <td>young contexts are replaced
+ *   <tr><td>counts kept for other views <td>twelve tables and 4.5 MiB, at 12 bytes a cell of one key <td>the oldest
+ *       are dropped, and their siblings send their own counts
  *   <tr><td>views <td>about 12,000 <td>all are forgotten, and introduced again
  *   <tr><td>a decoder's work and allocation <td>2^22 units of about a byte, and 256 more for each byte of the frame,
  *       up to 2^30 <td>refused; an encoder pads a frame with zeros to pay for its work

@@ -25,6 +25,12 @@ final class Link {
         decoder = codec.decoder();
     }
 
+    static Link withSymbolStreams(FrameCodec codec) {
+        var link = new Link(codec);
+        link.allowSymbolStreams();
+        return link;
+    }
+
     void allowSymbolStreams() {
         encoder.allowSymbolStreams();
     }

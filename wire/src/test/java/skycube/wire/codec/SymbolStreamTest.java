@@ -66,7 +66,7 @@ final class SymbolStreamTest {
         link.send(List.of(listings.steady(), listings.steady(), listings.wild()));
         byte[] last = link.send(List.of(listings.steady()));
 
-        assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo("3c364016");
+        assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo("6c2ed5c5");
     }
 
     /** It goes round the checksum, as a hostile peer could. */

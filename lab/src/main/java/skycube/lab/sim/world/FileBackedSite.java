@@ -28,7 +28,6 @@ import skycube.site.views.SiteCube;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
-import skycube.wire.FrameCodec;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
@@ -193,7 +192,7 @@ public final class FileBackedSite implements CatalogAndVoteLog {
                         state::history,
                         world.network().dialer(machine),
                         Collections.emptySortedMap(),
-                        FrameCodec.STANDARD,
+                        world.seams().codec(),
                         new LinkCongestionController(),
                         random.split(),
                         memoryBytes,

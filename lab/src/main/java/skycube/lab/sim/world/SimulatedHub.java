@@ -20,7 +20,6 @@ import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
-import skycube.wire.FrameCodec;
 import skycube.wire.TopologyRefusedException;
 
 /** The real {@link Hub} on a simulated machine and disk. */
@@ -120,7 +119,7 @@ public final class SimulatedHub {
                         disk,
                         signer,
                         world.network().dialer(machine),
-                        FrameCodec.STANDARD,
+                        world.seams().codec(),
                         machine.executor(),
                         random.split(),
                         memoryBytes,

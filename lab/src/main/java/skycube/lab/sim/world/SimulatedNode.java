@@ -38,7 +38,6 @@ import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
-import skycube.wire.FrameCodec;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
@@ -124,7 +123,7 @@ public final class SimulatedNode implements CatalogAndVoteLog {
                 state::history,
                 world.network().dialer(machine),
                 tunnels(),
-                FrameCodec.STANDARD,
+                world.seams().codec(),
                 new LinkCongestionController(),
                 random.split(),
                 memoryBytes,

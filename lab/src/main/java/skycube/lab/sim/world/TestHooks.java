@@ -7,6 +7,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Endpoint;
+import skycube.wire.FrameCodec;
 
 /**
  * The places at which a test can come between the product's parts, to plant a bug or to watch. By default each does
@@ -21,6 +22,11 @@ public interface TestHooks extends Network.Tap {
 
     default Uplink.Parts uplink(Uplink.Parts parts) {
         return parts;
+    }
+
+    /** That of all sites and hubs. */
+    default FrameCodec codec() {
+        return FrameCodec.STANDARD;
     }
 
     /** What a machine runs, given its hub or uplink. */
