@@ -169,6 +169,7 @@
 - [Finding the percentiles of many groups by rank](decisions/rank-searches.md)
 - [Histograms that are fine only near their percentiles](decisions/percentile-bands.md)
 - [How bytes grow, what a failover costs, and when the backlog will be done](decisions/scaling.md)
+- [Listings with the same keys send their counts once](decisions/same-keys.md)
 - [Queries that nobody watches](decisions/unwatched-queries.md)
 - [Rules on ratios at 60 and 300 sites](decisions/rules-at-many-sites.md)
 - [Sliding windows share their slides at the site](decisions/shared-slides.md)
