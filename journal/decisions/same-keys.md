@@ -30,7 +30,7 @@ By `bin/skycube trial --queries lab/queries/six-thresholds.txt` and variants of 
 | **three sites, seeds 71, 73 and 74** | | **744, 751, 765** | 739, 747, 762 | 2,709, 2,721, 2,762 |
 | skew 0.7 | | 1,065 | 1,065 | frames of 3,697, for 7,955 |
 | six rates | 1,847, at beba6a27 | 617 | 617 | 2,267 |
-| five thresholds with windows of 10 s, 1 and 5 minutes, and 5 minutes sliding | | 830 | 829 | 2,965 |
+| five thresholds with windows of 10 s, 1 and 5 minutes, and 5 minutes sliding | 1,829 | 830 | 829 | 2,965, for 5,768 |
 | refreshes of 2 to 30 s | | 1,173 | 1,173 | 4,043 |
 | all six bounded | | 459 | 456 | frames of 1,196, for 1,329 |
 | the headline queries | | 307 | 303 | frames of 1,049,523 bytes, for 1,049,520 |
@@ -64,7 +64,7 @@ its last bit, which is that of S. The encoder finds such columns by that parity.
 | bounded: a refresh of its 1,045 watched groups, kB | 9.15 | 8.88 |
 | live: a run of two minutes, kB | 7,834 | 6,737 |
 
-**That is about 518 kB for the bounded one, so it still misses the target.** A cell of the rest now has 6 bits of count, 20 of sum and 35 of squares. The watched groups take 107 kB a minute,
+**A trial of the bounded one gives 514 kB, so it still misses the target.** A cell of the rest now has 6 bits of count, 20 of sum and 35 of squares. The watched groups take 107 kB a minute,
 and only fewer or rarer reports of those would close the gap. The live listing gains 14%, since a group of one record has no rest at all.
 
 - Subtracting the square's upper digit gained nothing, and neither did a prior of 16 or 1,000 records for a key's relative variance.
