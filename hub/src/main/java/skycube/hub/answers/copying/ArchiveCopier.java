@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.stored.ArchiveTransfer;
@@ -114,7 +115,7 @@ final class ArchiveCopier {
         for (int done = 0; done < WORK_AT_ONCE && !arrived.isEmpty(); done++) {
             var reply = arrived.remove();
             if (asked.remove(reply.getKey()) instanceof SharedPlan sharedPlan && reply.getValue().length > 0) {
-                adopt(reply.getKey(), sharedPlan, reply.getValue(), now)
+                adoptIfSound(reply.getKey(), sharedPlan, reply.getValue(), now)
                         .forEach(window -> gained.add(new FinalsCopier.Outcome(sharedPlan, window, true)));
             }
             atOnce = Math.clamp(BYTES_AHEAD / (1L + reply.getValue().length), 2, Math.min(MOST_AT_ONCE, atOnce + 1));
@@ -130,6 +131,15 @@ final class ArchiveCopier {
         }
         serveRequests(now);
         return gained;
+    }
+
+    private List<Span> adoptIfSound(FinalWanted request, SharedPlan sharedPlan, byte[] bytes, Now now) {
+        try {
+            return adopt(request, sharedPlan, bytes, now);
+        } catch (CorruptException _) {
+            // Its windows are copied singly instead. Damage in this hub's own store is reported by the store.
+            return List.of();
+        }
     }
 
     private List<Span> adopt(FinalWanted request, SharedPlan sharedPlan, byte[] bytes, Now now) {

@@ -7,6 +7,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Span;
 import skycube.hub.model.Store;
@@ -83,15 +84,20 @@ public record ArchiveTransfer(Store store, FinalAnswerStore finals) {
      * any of the windows, and each passes the test.
      *
      * @param isWanted tests a window and its heading
+     * @throws CorruptException if the bytes are no export. Nothing is stored then
      */
     public Adoption adopt(long hour, long plan, byte[] exported, BiPredicate<Span, byte[]> isWanted) {
         var in = new ByteReader(exported);
         boolean hasNext = in.flag();
-        Archive archive =
-                Archive.listOf(Archive.Series.own(hour, plan), in.bytes()).getFirst();
+        Archive archive = Archive.listOf(Archive.Series.own(hour, plan), in.bytes()).stream()
+                .findFirst()
+                .orElseThrow(() -> new CorruptException("a copy of an archive lists no archive"));
         byte[] ranges = in.bytes();
         List<byte[]> blocks =
                 IntStream.range(0, archive.blocks()).mapToObj(_ -> in.bytes()).toList();
+        List<Store.Change> derived = archive.windows().stream()
+                .<Store.Change>flatMap(window -> DerivedResultStore.adoptionOf(plan, window, in.bytes()).stream())
+                .toList();
         synchronized (finals.expiry()) {
             if (expanded(archive, archive.summary()).isEmpty()
                     || !archive.windows().stream()
@@ -102,8 +108,7 @@ public record ArchiveTransfer(Store store, FinalAnswerStore finals) {
                 return new Adoption(List.of(), hasNext);
             }
             var changes = new ArrayList<>(finals.archives().adding(archive, blocks, ranges));
-            archive.windows()
-                    .forEach(window -> changes.addAll(DerivedResultStore.adoptionOf(plan, window, in.bytes())));
+            changes.addAll(derived);
             finals.expiry().write(hour, changes);
         }
         return new Adoption(archive.windows(), hasNext);
