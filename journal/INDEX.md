@@ -648,6 +648,7 @@
 - [A hub that was added again gave open answers for finals](bugs/0.3.0/readded-hub-reopens-finals.md)
 - [A hub's first queries could hang it for good](bugs/0.3.0/first-queries-hang-hub.md)
 - [A hub's removal and a write-off waited for each other](bugs/0.3.0/hub-removal-waits-for-good.md)
+- [A malformed copy of an archive stopped a hub](bugs/0.3.0/malformed-archive-stops-hub.md)
 - [A new query took a lookup that had been replaced](bugs/0.3.0/query-takes-replaced-lookup.md)
 - [A query came back after its DELETE had got 404](bugs/0.3.0/denied-query-returns.md)
 - [A question with a short timeout lacked every site](bugs/0.3.0/question-lacks-every-site.md)
