@@ -177,6 +177,7 @@
 - [The relay: each fact crosses a thin link once](decisions/relay.md)
 - [Top-k: ask, or send the view whole](decisions/top-k.md)
 - [What a change of the catalog costs a site's link](decisions/catalog-differences.md)
+- [What each query costs, measured and foretold](decisions/query-costs.md)
 - [Where 400 queries' bytes go, and why they miss 400 kB](decisions/operators-bytes.md)
 
 ## runs

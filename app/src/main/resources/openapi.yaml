@@ -293,6 +293,7 @@ paths:
       description: With `"once":true`, `from` or `to` in the body, it checks the text as a one-time question, whose `now()` is `to`.
       parameters:
         - {name: query, in: query, description: It describes the standing query of this name as it was added. The body is ignored., schema: {type: string}}
+        - {name: estimate, in: query, description: "With `false` it asks the sites nothing, and answers sooner.", schema: {type: boolean, default: true}}
         - {$ref: "#/components/parameters/id"}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
@@ -306,6 +307,7 @@ paths:
                 properties:
                   view: {type: string, description: What sites would total.}
                   view_bytes_per_minute: {type: [integer, "null"], description: Null unless a query uses the view or a one-time question has in the last minute.}
+                  link_kb_per_site_minute: {type: [number, "null"], description: "An estimate for a new standing query that is read, both ways, at a site that has records for it. Null for any other, or if the sites give no sample within 8 s."}
                   no_room: {type: [string, "null"], description: "Why the catalog would refuse it as a new query, if it would."}
                   columns: {$ref: "#/components/schemas/Names"}
                   group_columns: {$ref: "#/components/schemas/Names"}
@@ -712,7 +714,7 @@ components:
         created_at: {type: integer}
         view: {type: string, description: What sites total for it.}
         shared_with: {type: integer, description: How many other queries use its view.}
-        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: "What the view has lately cost on the link, by site. Beyond 25,000 pairs of a site and a query, the list and /metrics give only the sum, as the site `*`."}
+        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: "What the views of all its parts have cost on the link in the last minute, both ways, by site. Each query that shares a view shows all of it. Beyond 25,000 pairs of a site and a query, the list and /metrics give only the sum, as the site `*`."}
         state: {type: string, description: "`running`, or `suspended: ` and the reason."}
         lacking_windows: {type: array, items: {type: integer}, description: The starts of the first 100 windows that it lacks while suspended.}
     Texts: {type: object, additionalProperties: {type: string}}

@@ -85,7 +85,7 @@ function onEdit() {
 async function check() {
   const sql = text();
   const mine = newestCheck = Symbol();
-  const verdict = await call('POST', '/v1/explain', {sql}).catch(trouble => trouble);
+  const verdict = await call('POST', '/v1/explain?estimate=false', {sql}).catch(trouble => trouble);
   const isOnlyOnce = verdict.status === 400 && await call('POST', '/v1/explain', {sql, once: true}).then(() => true, () => false);
   if (sql !== text() || mine !== newestCheck) return;
   if (isOnlyOnce) show('verdict', html('span', {class: 'quiet'}, `It can be tried once, but not added as a standing query: ${verdict.message}`));

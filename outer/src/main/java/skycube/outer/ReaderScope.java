@@ -22,7 +22,11 @@ public record ReaderScope(String owner, Optional<String> condition, List<String>
     }
 
     public boolean includes(QueryDefinition query) {
-        return !isLimited() || query.owner().equals(owner);
+        return includesOwner(query.owner());
+    }
+
+    public boolean includesOwner(String other) {
+        return !isLimited() || other.equals(owner);
     }
 
     public boolean includesLookup(String name) {

@@ -68,6 +68,9 @@ public enum Feature {
     /** The percentiles of many groups are found by {@link RankOrder}s, and their histograms need not cross. */
     RANK_SEARCHES(10),
 
+    /** The hubs tell each other what their orders and tails have cost, by {@link PeerMessage.LinkBytes}. */
+    LINK_BYTES(10),
+
     /** A hub may put a {@link Bundle} into the catalog. */
     BUNDLES(10);
 

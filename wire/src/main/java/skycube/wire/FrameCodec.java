@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.function.LongConsumer;
 import skycube.wire.codec.LearningCodec;
 
 /**
@@ -28,5 +29,12 @@ public interface FrameCodec {
     interface Decoder {
         /** @throws CorruptException if the frame is damaged or out of step; the decoder is then of no more use */
         Frame decode(byte[] frame);
+
+        /** The same, and it tells about how many bits each report took. A codec that does not know gives the same for all. */
+        default Frame decode(byte[] frame, LongConsumer bitsOfReport) {
+            Frame decoded = decode(frame);
+            decoded.reports().forEach(_ -> bitsOfReport.accept(1));
+            return decoded;
+        }
     }
 }

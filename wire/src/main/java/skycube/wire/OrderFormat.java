@@ -3,6 +3,7 @@ package skycube.wire;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.GroupKey;
@@ -22,36 +23,55 @@ final class OrderFormat {
     private OrderFormat() {}
 
     static void write(Orders orders, ByteWriter out) {
-        out.varint(orders.seen());
-        out.list(orders.steers(), steer -> {
-            out.fixed(steer.view()).varint(steer.length() / Span.SLICE_MILLIS);
-            writeThresholds(steer.sieves(), out);
-            out.flag(steer.anew())
-                    .list(steer.watch(), name -> out.bytes(name.bytes()))
-                    .list(steer.watchByTag(), tag -> out.varint(tag))
-                    .list(steer.unwatch(), tag -> out.varint(tag))
-                    .flag(steer.awaited());
-        });
-        out.list(orders.asks(), ask -> {
-            StatelessValueCodec.write(ask.window(), out.fixed(ask.view()));
-            writeThresholds(
-                    ask.sieves(),
-                    out.oneByte((ask.restart() ? RESTARTS : 0) + (ask.ranks().isEmpty() ? 0 : HAS_RANKS)));
-            out.list(ask.groups(), name -> out.bytes(name.bytes()))
-                    .list(ask.ranges(), range -> StatelessValueCodec.write(range, out))
-                    .list(ask.filters(), filter -> filter.write(out));
-            if (!ask.ranks().isEmpty()) {
-                out.list(ask.ranks(), order -> order.write(out));
-            }
-        });
-        out.list(
-                orders.details(),
-                detail -> out.fixed(detail.view())
-                        .varint(detail.plan())
-                        .list(
-                                detail.bands().entrySet(),
-                                group -> group.getValue()
-                                        .write(out.bytes(group.getKey().bytes()))));
+        out.varint(orders.seen())
+                .list(orders.steers(), steer -> write(steer, out))
+                .list(orders.asks(), ask -> write(ask, out))
+                .list(orders.details(), detail -> write(detail, out));
+    }
+
+    static SortedMap<Long, Long> bytesByView(Orders orders) {
+        var bytes = new TreeMap<Long, Long>();
+        orders.steers().forEach(steer -> bytes.merge(steer.view(), sizeOf(out -> write(steer, out)), Long::sum));
+        orders.asks().forEach(ask -> bytes.merge(ask.view(), sizeOf(out -> write(ask, out)), Long::sum));
+        orders.details().forEach(detail -> bytes.merge(detail.view(), sizeOf(out -> write(detail, out)), Long::sum));
+        return bytes;
+    }
+
+    private static long sizeOf(Consumer<ByteWriter> writing) {
+        var out = new ByteWriter();
+        writing.accept(out);
+        return out.size();
+    }
+
+    private static void write(Steer steer, ByteWriter out) {
+        out.fixed(steer.view()).varint(steer.length() / Span.SLICE_MILLIS);
+        writeThresholds(steer.sieves(), out);
+        out.flag(steer.anew())
+                .list(steer.watch(), name -> out.bytes(name.bytes()))
+                .list(steer.watchByTag(), tag -> out.varint(tag))
+                .list(steer.unwatch(), tag -> out.varint(tag))
+                .flag(steer.awaited());
+    }
+
+    private static void write(Ask ask, ByteWriter out) {
+        StatelessValueCodec.write(ask.window(), out.fixed(ask.view()));
+        writeThresholds(
+                ask.sieves(),
+                out.oneByte((ask.restart() ? RESTARTS : 0) + (ask.ranks().isEmpty() ? 0 : HAS_RANKS)));
+        out.list(ask.groups(), name -> out.bytes(name.bytes()))
+                .list(ask.ranges(), range -> StatelessValueCodec.write(range, out))
+                .list(ask.filters(), filter -> filter.write(out));
+        if (!ask.ranks().isEmpty()) {
+            out.list(ask.ranks(), order -> order.write(out));
+        }
+    }
+
+    private static void write(Detail detail, ByteWriter out) {
+        out.fixed(detail.view())
+                .varint(detail.plan())
+                .list(
+                        detail.bands().entrySet(),
+                        group -> group.getValue().write(out.bytes(group.getKey().bytes())));
     }
 
     static Orders read(FrameChainId chain, ByteReader in) {

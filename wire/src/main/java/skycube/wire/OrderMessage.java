@@ -19,6 +19,11 @@ public sealed interface OrderMessage extends Message {
         public Orders(FrameChainId chain, long seen, List<Steer> steers, List<Ask> asks) {
             this(chain, seen, steers, asks, List.of());
         }
+
+        /** What the orders about each view take before compression. */
+        public SortedMap<Long, Long> plainBytesByView() {
+            return OrderFormat.bytesByView(this);
+        }
     }
 
     /**

@@ -3,6 +3,7 @@ package skycube.wire;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import skycube.cube.ByteReader;
@@ -80,4 +81,20 @@ public sealed interface PeerMessage extends Message {
 
     /** Between hubs: when the sender last went on with a disk that may have been empty or old, or the least long. */
     record DiskLostAt(long time) implements PeerMessage {}
+
+    /** By view, the bytes of the orders and tails that have crossed between that site and the sender since it last told. */
+    record LinkBytes(String site, SortedMap<Long, Long> byView) implements PeerMessage {
+        void write(ByteWriter out) {
+            out.text(site)
+                    .list(byView.entrySet(), view -> out.fixed(view.getKey()).varint(view.getValue()));
+        }
+
+        static LinkBytes read(ByteReader in) {
+            var message = new LinkBytes(in.text(), new TreeMap<>());
+            for (int left = in.count(); left > 0; left--) {
+                message.byView.put(in.fixed(), in.varint());
+            }
+            return message;
+        }
+    }
 }

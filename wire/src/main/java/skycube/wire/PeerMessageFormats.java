@@ -52,6 +52,7 @@ final class PeerMessageFormats {
                     (m, out) -> out.signed(m.time()).flag(m.isBySites()).signed(m.expiredBy()),
                     in -> new Clock(in.signed(), in.flag(), in.signed())),
             format(191, PeerMessage.SiteRates.class, PeerMessage.SiteRates::write, PeerMessage.SiteRates::read),
+            format(228, PeerMessage.LinkBytes.class, PeerMessage.LinkBytes::write, PeerMessage.LinkBytes::read),
             format(70, DiskLostAt.class, (m, out) -> out.signed(m.time()), in -> new DiskLostAt(in.signed())),
             format(110, PresentSince.class, (m, out) -> out.signed(m.millis()), in -> new PresentSince(in.signed())),
             format(

@@ -73,6 +73,26 @@ public final class QueryCommand implements Subcommand {
                 description = "Answer earlier windows too: " + TimeArgument.FORMS + ".")
         @Nullable
         Long since;
+
+        ObjectNode definitionOf(String sql) {
+            if (bounded && onDemand) {
+                throw new CommandFailure("choose one of --bounded and --on-demand");
+            }
+            ObjectNode definition = Json.object()
+                    .put("sql", sql)
+                    .put("window", window)
+                    .put("slide", slide)
+                    .put("refresh", refresh)
+                    .put("live", onDemand ? "on_demand" : bounded ? "bounded" : "exact")
+                    .put("since", since);
+            if (keep != null) {
+                definition.put("keep", keep);
+            }
+            if (shared) {
+                definition.put("shared", true);
+            }
+            return definition;
+        }
     }
 
     @Command(description = "Add a standing query. Adding the same one again changes nothing.")
@@ -81,22 +101,7 @@ public final class QueryCommand implements Subcommand {
             @Parameters(paramLabel = "SQL") String sql,
             @Mixin Timing timing,
             @Mixin AlertOptions alert) {
-        if (timing.bounded && timing.onDemand) {
-            throw new CommandFailure("choose one of --bounded and --on-demand");
-        }
-        ObjectNode definition = Json.object()
-                .put("sql", sql)
-                .put("window", timing.window)
-                .put("slide", timing.slide)
-                .put("refresh", timing.refresh)
-                .put("live", timing.onDemand ? "on_demand" : timing.bounded ? "bounded" : "exact")
-                .put("since", timing.since);
-        if (timing.keep != null) {
-            definition.put("keep", timing.keep);
-        }
-        if (timing.shared) {
-            definition.put("shared", true);
-        }
+        ObjectNode definition = timing.definitionOf(sql);
         alert.addTo(definition);
         var reply = SqlErrorFormatter.pointingInto(
                 sql, () -> cluster.hubs().send("PUT", FailoverClient.queryPath(name), definition));
@@ -164,24 +169,34 @@ public final class QueryCommand implements Subcommand {
         }
     }
 
-    @Command(description = "Say what a query would ask of the sites, without adding it.")
-    void explain(@Parameters(paramLabel = "SQL") String sql) {
+    @Command(
+            description = "Say what a query would ask of the sites, and about what that would cost, without adding it.")
+    void explain(@Parameters(paramLabel = "SQL") String sql, @Mixin Timing timing) {
         var reply = SqlErrorFormatter.pointingInto(
-                sql,
-                () -> cluster.hubs().send("POST", "/v1/explain", Json.object().put("sql", sql)));
-        terminal.print(
-                reply.json(),
-                plan -> "view: %s\nsites: %s\n%s"
-                        .formatted(
-                                plan.get("view").asText(),
-                                Terminal.joined(plan.get("sites")),
-                                plan.get("shared_with").isEmpty()
-                                        ? "The view is new, so every one of those sites will send more."
-                                        : "The view costs %s a minute, and already serves %s."
-                                                .formatted(
-                                                        Terminal.bytes(plan.get("view_bytes_per_minute")
-                                                                .asLong()),
-                                                        Terminal.joined(plan.get("shared_with")))));
+                sql, () -> cluster.hubs().send("POST", "/v1/explain", timing.definitionOf(sql)));
+        terminal.print(reply.json(), QueryCommand::describePlan);
+    }
+
+    private static String describePlan(JsonNode plan) {
+        var lines = new ArrayList<String>();
+        lines.add("view: " + Terminal.safe(plan.get("view").asText()));
+        lines.add("sites: " + Terminal.joined(plan.get("sites")));
+        JsonNode kilobytes = plan.path("link_kb_per_site_minute");
+        lines.add(
+                kilobytes.isNumber()
+                        ? "estimate: %s a minute on each site's link"
+                                .formatted(Terminal.bytes(Math.round(1_000 * kilobytes.asDouble())))
+                        : "estimate: none at present");
+        lines.add(
+                plan.get("shared_with").isEmpty()
+                        ? "The view is new, so every one of those sites will send more."
+                        : "The view costs %s a minute, and already serves %s."
+                                .formatted(
+                                        Terminal.bytes(plan.get("view_bytes_per_minute")
+                                                .asLong()),
+                                        Terminal.joined(plan.get("shared_with"))));
+        plan.path("warnings").forEach(warning -> lines.add("warning: " + Terminal.safe(warning.asText())));
+        return String.join("\n", lines);
     }
 
     @Command(

@@ -28,7 +28,7 @@ import skycube.outer.tree.UnsupportedQueryException;
 import skycube.sql.AggregateConditions;
 import skycube.wire.QueryDefinition;
 
-/** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added or asked. */
+/** {@code POST /v1/explain}: what would run where, and what it would cost. Nothing is added, and the sites are asked only for an estimate. */
 record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers queries) {
     void explain(HttpCall call) throws IOException, InterruptedException {
         if (call.parameter("query") instanceof String name) {
@@ -52,6 +52,11 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
                     scope,
                     prepared.cut(),
                     hubCaller.ask((hub, _) -> hub.lackOfRoom(written.withCut(prepared.stored()), _ -> false)));
+            if (call.parameter("estimate") == null || QueryHandlers.isTrue(call, "estimate")) {
+                sql.estimates()
+                        .kilobytesPerSiteMinute(scope, written.withCut(prepared.stored()), prepared.plans())
+                        .ifPresent(kilobytes -> reply.put("link_kb_per_site_minute", kilobytes));
+            }
         }
         call.reply(200, with(sql.oneTime(scope).conditionsOf(question), reply));
     }
@@ -103,6 +108,7 @@ record ExplainHandler(HubCaller hubCaller, OuterSqlComponents sql, QueryHandlers
         ObjectNode reply = Json.object()
                 .put("view", parts.stream().map(QueryExplanation::view).collect(joining("; ")))
                 .put("view_bytes_per_minute", isMeasured ? cost : null)
+                .putNull("link_kb_per_site_minute")
                 .put("no_room", lackOfRoom.orElse(null))
                 .putPOJO("columns", cut.names())
                 .putPOJO(

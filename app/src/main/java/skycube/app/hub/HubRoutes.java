@@ -71,6 +71,7 @@ final class HubRoutes {
                         "/v1/explain",
                         SCOPED_QUESTION,
                         new ExplainHandler(hubCaller, sql, queries)::explain,
+                        "estimate",
                         "query",
                         "id")
                 .add("GET", "/v1/lookups", OPERATOR, lookups::list)

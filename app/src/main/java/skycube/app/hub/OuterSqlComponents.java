@@ -1,8 +1,10 @@
 package skycube.app.hub;
 
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import skycube.app.SystemClock;
@@ -10,6 +12,7 @@ import skycube.app.answers.QuotaEnforcer;
 import skycube.cube.Schema;
 import skycube.duckdb.DuckDbPool;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.model.CpuMeter;
 import skycube.hub.model.HeapShare;
 import skycube.outer.Lookups;
 import skycube.outer.OneTimeQuestion;
@@ -21,6 +24,7 @@ import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.OuterFinalsArchiver;
 import skycube.outer.hub.OuterFinalsMaker;
+import skycube.outer.hub.QueriesTable;
 import skycube.outer.hub.ReadableQueries;
 import skycube.outer.hub.SitesTable;
 import skycube.outer.hub.StandingAnswerService;
@@ -31,7 +35,9 @@ record OuterSqlComponents(
         BiFunction<ReaderScope, Boolean, OneTimeSqlRunner> oneTimeByScope,
         StandingAnswerService standing,
         Lookups lookups,
-        QuotaEnforcer quotas) {
+        QuotaEnforcer quotas,
+        QuestionLog questionLog,
+        LinkCostEstimates estimates) {
     /** So many costly questions must run at once before another has to wait. */
     private static final int CHILDREN_FOR_QUESTIONS = 6;
 
@@ -55,14 +61,24 @@ record OuterSqlComponents(
                 HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
         OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::histories);
         new OuterFinalsArchiver(hubCaller, standing).start(hubCaller.hub().derivedFinals());
-        var quotas = new QuotaEnforcer(
-                (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views)), SystemClock::elapsed);
+        CpuMeter cpu = hubCaller.hub().cpu();
+        cpu.start(
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+                () -> ThreadLocalRandom.current().nextLong());
+        standing.onWork((query, nanos) -> cpu.add(query.id(), nanos));
+        QuotaEnforcer.LinkMeter meter = (owner, views) -> hubCaller.ask((hub, _) -> hub.bytesPerMinute(owner, views));
+        var quotas = new QuotaEnforcer(meter, SystemClock::elapsed);
         var sites = new HubPartSource(hubCaller);
+        var questionLog = new QuestionLog(SystemClock::now);
+        // Estimates are counted apart, so that they use up none of a token's questions.
+        var estimateQuotas = new QuotaEnforcer(meter, SystemClock::elapsed);
+        var estimates = new LinkCostEstimates(
+                hubCaller.hub()::schema, scope -> estimateQuotas.limiting(sites.shareOf(scope.owner(), false), scope));
         BiFunction<ReaderScope, Boolean, OneTimeSqlRunner> oneTime = (scope, waitsForMissing) -> {
             var checkedLookups = new QuestionLookups(
                     lookups, () -> hubCaller.await((hub, now) -> hub.awaitCatalogChanges(LOOKUP_CHECK_MILLIS, now)));
             TableCatalog tables = AnswersTable.catalog(hubCaller, standing, scope)
-                    .or(SitesTable.catalog(hubCaller, scope))
+                    .or(TableCatalog.of(systemTables(hubCaller, questionLog, scope)))
                     .or(scope.lookupsOf(checkedLookups));
             return new OneTimeSqlRunner(
                     hubCaller.hub().schema(),
@@ -72,7 +88,16 @@ record OuterSqlComponents(
                     tables,
                     scope);
         };
-        return new OuterSqlComponents(hubCaller, oneTime, standing, lookups, quotas);
+        return new OuterSqlComponents(hubCaller, oneTime, standing, lookups, quotas, questionLog, estimates);
+    }
+
+    private static Map<TableName, TableCatalog.Entry> systemTables(
+            HubCaller hubCaller, QuestionLog questionLog, ReaderScope scope) {
+        var tables = new LinkedHashMap<TableName, TableCatalog.Entry>();
+        tables.put(SitesTable.NAME, new SitesTable(hubCaller, scope));
+        tables.put(QueriesTable.NAME, new QueriesTable(hubCaller, scope));
+        tables.put(QuestionLog.NAME, questionLog.seenBy(scope));
+        return tables;
     }
 
     Schema schema() {
@@ -89,7 +114,11 @@ record OuterSqlComponents(
 
     OneTimeSqlRunner.TypedAnswer answer(OneTimeQuestion question, ReaderScope scope, BooleanSupplier isAbandoned)
             throws InterruptedException {
-        return oneTimeByScope.apply(scope, question.waitsForMissing()).answer(question, isAbandoned);
+        return questionLog.record(
+                scope.owner(),
+                question.sql(),
+                isAbandoned,
+                () -> oneTimeByScope.apply(scope, question.waitsForMissing()).answer(question, isAbandoned));
     }
 
     /** The tables that a one-time question can read besides the records, with their columns. */
@@ -106,7 +135,7 @@ record OuterSqlComponents(
                 .definitions()
                 .forEach((name, query) -> AnswersTable.of(query, hubCaller, reader)
                         .ifPresent(table -> tables.put(new TableName(AnswersTable.SCHEMA, name), table.columns())));
-        tables.put(SitesTable.NAME, SitesTable.COLUMNS);
+        systemTables(hubCaller, questionLog, scope).forEach((name, table) -> tables.put(name, table.columns()));
         return tables;
     }
 }

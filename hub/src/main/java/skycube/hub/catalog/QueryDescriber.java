@@ -1,5 +1,6 @@
 package skycube.hub.catalog;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,8 @@ import skycube.cube.Now;
 import skycube.hub.answers.CostlyViews;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.SiteReceiverRegistry;
+import skycube.hub.model.CpuMeter;
+import skycube.hub.model.QueryCost;
 import skycube.hub.model.StandingQuery;
 import skycube.wire.QueryDefinition;
 
@@ -49,11 +52,43 @@ public final class QueryDescriber {
                 .toList();
     }
 
+    /** Each view's cost and each plan's is divided among the parts of the standing queries that use it. */
+    public List<QueryCost> costsOf(SortedMap<String, QueryDefinition> byName, CpuMeter cpu) {
+        var viewsByName = new TreeMap<String, List<SharedPlans.PartView>>();
+        var users = new HashMap<Long, Integer>();
+        byName.forEach((name, query) -> viewsByName.put(name, viewsOf(query)));
+        viewsByName.values().stream().flatMap(List::stream).forEach(view -> {
+            users.merge(view.id(), 1, Integer::sum);
+            users.merge(view.plan().fingerprint(), 1, Integer::sum);
+        });
+        var costs = new ArrayList<QueryCost>();
+        byName.forEach((name, query) -> {
+            double bytes = 0;
+            double millis = cpu.millisPerMinute(query.id());
+            for (SharedPlans.PartView view : viewsByName.getOrDefault(name, List.of())) {
+                long plan = view.plan().fingerprint();
+                millis += cpu.millisPerMinute(plan) / users.getOrDefault(plan, 1);
+                for (Map.Entry<Long, Double> share : view.shares().entrySet()) {
+                    double own = share.getValue() / users.getOrDefault(view.id(), 1);
+                    bytes += own * bytesAtAllSites(share.getKey());
+                    millis += own * cpu.millisPerMinute(share.getKey());
+                }
+            }
+            costs.add(new QueryCost(name, query.owner(), (long) Math.ceil(bytes), millis));
+        });
+        return costs;
+    }
+
+    private List<SharedPlans.PartView> viewsOf(QueryDefinition query) {
+        return query.parts().stream()
+                .flatMap(part -> plans.viewOf(part).stream())
+                .toList();
+    }
+
     /** What those queries and those other views have lately cost on all links. Each view counts once. */
     public long bytesPerMinute(Stream<QueryDefinition> queries, Set<Long> otherViews) {
-        Map<Long, Double> shares = sharesOf(queries.flatMap(query -> query.parts().stream())
-                .flatMap(part -> plans.viewOf(part).stream())
-                .toList());
+        Map<Long, Double> shares =
+                sharesOf(queries.flatMap(query -> viewsOf(query).stream()).toList());
         otherViews.forEach(view -> shares.put(view, 1.0));
         return sum(shares, this::bytesAtAllSites);
     }
@@ -66,8 +101,7 @@ public final class QueryDescriber {
     /** The view and its cost are those of all the query's parts together. */
     private StandingQuery describe(String name, QueryDefinition definition, boolean isBySite) {
         List<QueryDefinition> parts = definition.parts();
-        List<SharedPlans.PartView> views =
-                parts.stream().flatMap(part -> plans.viewOf(part).stream()).toList();
+        List<SharedPlans.PartView> views = viewsOf(definition);
         int users = views.stream()
                 .map(SharedPlans.PartView::id)
                 .distinct()

@@ -77,6 +77,10 @@ final class ViewReportApplier {
     }
 
     List<News> apply() {
+        return shared.workerPool.cpu().charge(view, isSmall, this::applyReports);
+    }
+
+    private List<News> applyReports() {
         var sitesByGist = new LinkedHashMap<Gist, BitSet>();
         for (ReportInCommit filed : reports) {
             sitesByGist.computeIfAbsent(sortByWindow(filed), _ -> new BitSet()).set(filed.site());

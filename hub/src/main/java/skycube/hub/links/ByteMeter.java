@@ -2,13 +2,11 @@ package skycube.hub.links;
 
 import java.util.Arrays;
 import skycube.cube.Now;
+import skycube.hub.model.ViewMeters;
 
 /** Counts bytes, in all and over the last minute. */
 public final class ByteMeter {
-    static final long MEMORY_MILLIS = 65_000;
-    static final long STEP_MILLIS = 5_000;
-
-    private final long[] steps = new long[(int) (MEMORY_MILLIS / STEP_MILLIS)];
+    private final long[] steps = new long[ViewMeters.STEPS];
     private long newestStep;
     private long total;
 
@@ -27,7 +25,7 @@ public final class ByteMeter {
     }
 
     private long[] advance(Now now) {
-        long step = Math.floorDiv(now.elapsed(), STEP_MILLIS);
+        long step = Math.floorDiv(now.elapsed(), ViewMeters.STEP_MILLIS);
         for (long next = Math.max(newestStep + 1, step - steps.length); next <= step; next++) {
             steps[Math.floorMod(next, steps.length)] = 0;
         }

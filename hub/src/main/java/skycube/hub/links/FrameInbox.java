@@ -2,6 +2,7 @@ package skycube.hub.links;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.hub.model.CpuMeter;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
 import skycube.wire.FrameMessage.EncodedFrame;
@@ -54,12 +56,14 @@ final class FrameInbox {
         }
     }
 
-    /** Its contents have been checked. */
-    record Decoded(Waiting of, Frame frame, FrameApplyCostLimit.Size size) {}
+    /** Its contents have been checked. It has the bits that each report took. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Decoded(Waiting of, Frame frame, long[] bits, FrameApplyCostLimit.Size size) {}
 
     /** It is of no use once its first frame has left the inbox with its chain. */
     private record Decoding(Waiting first, Queue<Waiting> left, CompletableFuture<List<Decoded>> batch) {}
 
+    private final CpuMeter cpu;
     private final Deque<Waiting> frames = new ArrayDeque<>();
     private long bytes;
 
@@ -67,6 +71,10 @@ final class FrameInbox {
     private int nextBatchBytes = -1;
 
     private @Nullable Decoding decoding;
+
+    FrameInbox(CpuMeter cpu) {
+        this.cpu = cpu;
+    }
 
     boolean isEmpty() {
         return frames.isEmpty();
@@ -148,13 +156,19 @@ final class FrameInbox {
         return decoding.batch.handle((_, _) -> true);
     }
 
-    private static List<Decoded> decode(Queue<Waiting> left, FrameCodec.Decoder decoder) {
+    private List<Decoded> decode(Queue<Waiting> left, FrameCodec.Decoder decoder) {
         var batch = new ArrayList<Decoded>();
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
-            Frame frame = decoder.decode(next.encoded.frame());
+            long before = cpu.threadNanos();
+            var bits = new LongArrayList();
+            Frame frame = decoder.decode(next.encoded.frame(), bits::add);
             FrameValidator.checkContents(frame);
             var size = FrameApplyCostLimit.Size.of(frame);
-            batch.add(new Decoded(next, frame, size));
+            batch.add(new Decoded(next, frame, bits.toLongArray(), size));
+            cpu.divide(
+                    cpu.threadNanos() - before,
+                    batch.getLast().bits,
+                    report -> frame.reports().get(report).view());
             work += Math.min(BATCH_WORK_BYTES, size.bytes()) + frame.heapBytes();
         }
         return batch;

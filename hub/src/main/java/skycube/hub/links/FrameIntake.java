@@ -14,7 +14,9 @@ import skycube.hub.model.WorkerPool;
 import skycube.wire.FrameMessage;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.FrameMessage.Role;
+import skycube.wire.Message;
 import skycube.wire.MessageCodec;
+import skycube.wire.OrderMessage;
 import skycube.wire.PeerMessage.Relayed;
 import skycube.wire.Session;
 
@@ -176,10 +178,15 @@ public final class FrameIntake {
     }
 
     private static List<byte[]> encodeReplies(SiteReceiver receiver, Now now) {
-        return receiver.takeReplies(now).stream()
-                .map(reply -> MessageCodec.encode(
-                        receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply))
-                .toList();
+        var encoded = new ArrayList<byte[]>();
+        for (Message.ToSite reply : receiver.takeReplies(now)) {
+            encoded.add(MessageCodec.encode(
+                    receiver.isRelayed() ? new Relayed(receiver.site().name(), reply) : reply));
+            if (reply instanceof OrderMessage.Orders orders) {
+                receiver.traffic().onOrders(orders, encoded.getLast().length, now);
+            }
+        }
+        return encoded;
     }
 
     /** Whether acknowledgements are owed, or some frame can be applied or its decoding begun. */

@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.CpuMeter;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
@@ -28,9 +29,12 @@ public final class LinkComponents implements LinkState {
     private final LogWitnessCoordinator witnesses;
     private final LastHeardStore lastHeard;
     private final SiteRateTable siteRates;
+    private final CpuMeter cpu;
+    private final LinkBytesExchange linkBytes;
     private final SiteClockMonitor clocks;
 
     public LinkComponents(HubDependencies parts, WindowStore windowStore, WorkerPool workerPool, Now start) {
+        cpu = workerPool.cpu();
         codec = parts.codec();
         sites = new SiteReceiverRegistry(parts, windowStore, start);
         connections = new Connections(parts);
@@ -46,6 +50,7 @@ public final class LinkComponents implements LinkState {
         intake = new FrameIntake(parts, windowStore, workerPool, sites, connections, membership, witnesses);
         flowController =
                 new FlowController(parts.capacity(), intake.pace(), windowStore.synced(), sites, connections, catalogs);
+        linkBytes = new LinkBytesExchange(sites);
         siteRates = new SiteRateTable(parts.store(), start);
         router = new MessageRouter(
                 parts, sites, connections, catalogs, membership, intake, voters, syncs, admission, siteRates);
@@ -165,6 +170,7 @@ public final class LinkComponents implements LinkState {
         peer().poll(catalog, now);
         noteContacts(now);
         lastHeard.save(sites.active(), now);
+        linkBytes.poll(peer().session(), now);
         siteRates.poll(sites.fleet(), peer().session(), now);
         membership.poll(now);
         witnesses.poll(now);
@@ -192,6 +198,6 @@ public final class LinkComponents implements LinkState {
 
     private SiteReceiver newReceiver(FleetSite site, Now now) {
         return new SiteReceiver(
-                site, membership.storedPeerLog(site.name()), codec, lastHeard.silentMillis(site.name(), now), now);
+                site, membership.storedPeerLog(site.name()), codec, cpu, lastHeard.silentMillis(site.name(), now), now);
     }
 }

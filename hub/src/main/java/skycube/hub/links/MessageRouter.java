@@ -214,6 +214,8 @@ final class MessageRouter {
         switch (message) {
             case PeerMessage.PresentSince since -> peer.uptimeExchange().onMessage(since);
             case PeerMessage.SiteRates rates -> siteRates.merge(rates, now);
+            case PeerMessage.LinkBytes(String site, var byView) ->
+                sites.find(site).ifPresent(of -> of.traffic().onPeersBytes(byView, now));
             case PeerMessage.WindowsJudged judged ->
                 peer.uptimeExchange().judgedWindows().onMessage(judged);
             case FlowMessage.Watched change -> peer.watchedViews().onPeerMessage(change, now);

@@ -20,6 +20,7 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.ChainCheck.Refusal;
 import skycube.hub.links.FrameInbox.Decoded;
 import skycube.hub.links.FrameInbox.Waiting;
+import skycube.hub.model.CpuMeter;
 import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
@@ -48,7 +49,7 @@ public final class SiteReceiver {
     private static final int MAX_RELAYED_BYTES = 4 << 20;
 
     private final FrameCodec codec;
-    private final FrameInbox inbox = new FrameInbox();
+    private final FrameInbox inbox;
     private final List<Message.ToSite> replies = new ArrayList<>();
     private final SiteTrafficMeter traffic = new SiteTrafficMeter();
     private final SiteRecency recency;
@@ -86,11 +87,18 @@ public final class SiteReceiver {
 
     private long leaderChangedAt = Now.LONG_AGO;
 
-    SiteReceiver(FleetSite site, PeerLogProgress peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
+    SiteReceiver(
+            FleetSite site,
+            PeerLogProgress peerLog,
+            FrameCodec codec,
+            CpuMeter cpu,
+            long earlierSilenceMillis,
+            Now now) {
         recency = new SiteRecency(earlierSilenceMillis, now);
         check = new ChainCheck(site.name(), peerLog);
         this.site = site;
         this.codec = codec;
+        inbox = new FrameInbox(cpu);
     }
 
     public FleetSite site() {
@@ -344,9 +352,8 @@ public final class SiteReceiver {
                     batch.stream()
                             .map(Decoded::size)
                             .reduce(FrameApplyCostLimit.Size.NONE, FrameApplyCostLimit.Size::plus));
-            List<WindowStore.Arrival> arrivals = batch.stream()
-                    .map(one -> take(one.of(), one.frame(), views, now))
-                    .toList();
+            List<WindowStore.Arrival> arrivals =
+                    batch.stream().map(one -> take(one, views, now)).toList();
             unacknowledged = batch.stream().map(Decoded::of).toList();
             return arrivals;
         } catch (RuntimeException e) {
@@ -361,10 +368,12 @@ public final class SiteReceiver {
         }
     }
 
-    private WindowStore.Arrival take(Waiting next, Frame frame, KnownViews views, Now now) {
+    private WindowStore.Arrival take(Decoded decoded, KnownViews views, Now now) {
+        Waiting next = decoded.of();
+        Frame frame = decoded.frame();
         EncodedFrame encoded = next.encoded();
         recency.onApplied(next);
-        traffic.onFrame(frame, progress(), encoded.frame().length, views, now);
+        traffic.onFrame(frame, decoded.bits(), progress(), encoded.frame().length, views, now);
         appliedAt = now.elapsed();
         applied++;
         check.setRefusal(Optional.empty());

@@ -22,6 +22,7 @@ import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.history.LogProgressStore;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.ViewMeters;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 

@@ -1,20 +1,24 @@
 package skycube.hub.links;
 
-import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import skycube.cube.Now;
 import skycube.hub.model.Answer;
+import skycube.hub.model.ViewMeters;
 import skycube.wire.Frame;
 import skycube.wire.FrameMessage.Progress;
+import skycube.wire.OrderMessage.Orders;
 import skycube.wire.Report;
-import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
-/** Measures one site's frames: their bytes, which views they are spent on, what the link forces out, and what is yet to come. */
+/** Measures one site's link: its bytes, which views they are spent on, what the link forces out, and what is yet to come. */
 public final class SiteTrafficMeter {
     /** A way of degrading counts for this long after it was last seen. */
     private static final long DEGRADED_MILLIS = 15_000;
@@ -24,11 +28,12 @@ public final class SiteTrafficMeter {
     private final ByteMeter meter = new ByteMeter();
     private final ViewMeters viewMeters = new ViewMeters();
     private final BacklogForecast backlog = new BacklogForecast();
+    private SortedMap<Long, Long> untold = new TreeMap<>();
     private long behindAt = Now.LONG_AGO;
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
-    /** The frames' bytes are shared out among their views by the cells that each had. */
+    /** That is both ways: its reports, the orders about it, and its tails. */
     public long bytesPerMinute(long view, Now now) {
         return viewMeters.perMinute(view, now);
     }
@@ -64,9 +69,35 @@ public final class SiteTrafficMeter {
         backlog.onTailBytes(bytes);
     }
 
-    void onFrame(Frame frame, Progress progress, int bytes, KnownViews views, Now now) {
+    /** Counts bytes of which the other hub sees nothing. */
+    void onOwnBytes(long view, long bytes, Now now) {
+        viewMeters.add(view, (int) bytes, now);
+        untold.merge(view, bytes, Long::sum);
+    }
+
+    /** A message of orders is compressed as a whole, so its bytes are divided by what each order says. */
+    void onOrders(Orders orders, int bytes, Now now) {
+        SortedMap<Long, Long> plain = orders.plainBytesByView();
+        double scale = bytes
+                / (double) plain.values().stream().mapToLong(Long::longValue).sum();
+        plain.forEach((view, own) -> onOwnBytes(view, Math.round(own * scale), now));
+    }
+
+    /** By view, the {@linkplain #onOwnBytes own bytes} since the last call. */
+    SortedMap<Long, Long> takeUntold() {
+        SortedMap<Long, Long> taken = untold;
+        untold = new TreeMap<>();
+        return taken;
+    }
+
+    void onPeersBytes(Map<Long, Long> byView, Now now) {
+        byView.forEach((view, bytes) -> viewMeters.add(view, Math.clamp(bytes, 0, Integer.MAX_VALUE), now));
+    }
+
+    /** @param bits what each of its reports took */
+    void onFrame(Frame frame, long[] bits, Progress progress, int bytes, KnownViews views, Now now) {
         meter.add(bytes, now);
-        shareOut(frame, bytes, now);
+        shareOut(frame.reports(), bits, bytes, now);
         backlog.onFrame(progress, bytes, now);
         behindAt = progress.backlogKilobytes() > 0 ? now.elapsed() : behindAt;
         var forced = EnumSet.noneOf(Answer.Degradation.class);
@@ -78,16 +109,12 @@ public final class SiteTrafficMeter {
         }
     }
 
-    private void shareOut(Frame frame, int bytes, Now now) {
-        long[] weights = new long[frame.reports().size()];
-        Arrays.setAll(weights, index -> weightOf(frame.reports().get(index)));
-        double bytesPerWeight = bytes / (double) LongStream.of(weights).sum();
-        for (int index = 0; index < weights.length; index++) {
-            Report report = frame.reports().get(index);
-            int share = (int) Math.round(bytesPerWeight * weights[index]);
-            viewMeters.add(report.view(), share, now);
-            if (!report.statuses().isEmpty()) {
-                backlog.onReport(report, share, now);
+    private void shareOut(List<Report> reports, long[] bits, int bytes, Now now) {
+        viewMeters.divide(bytes, bits, index -> reports.get(index).view(), now);
+        double bytesPerBit = bytes / (double) LongStream.of(bits).sum();
+        for (int index = 0; index < bits.length; index++) {
+            if (!reports.get(index).statuses().isEmpty()) {
+                backlog.onReport(reports.get(index), (int) Math.round(bytesPerBit * bits[index]), now);
             }
         }
     }
@@ -105,13 +132,5 @@ public final class SiteTrafficMeter {
                 }
             }
         }
-    }
-
-    private static long weightOf(Report report) {
-        long weight = 2;
-        for (Block block : report.blocks()) {
-            weight += block.content().cells() * report.shape().width();
-        }
-        return weight;
     }
 }

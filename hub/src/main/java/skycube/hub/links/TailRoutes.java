@@ -53,6 +53,13 @@ public final class TailRoutes {
                 : connections.sessionsOf(way.site).stream().anyMatch(one -> one.session() == way.session);
     }
 
+    /** Charges the view for a page that has come from the site itself. */
+    public void onPageFrom(String site, long view, TailPage page, Now now) {
+        sites.find(site)
+                .ifPresent(from ->
+                        from.traffic().onOwnBytes(view, page.piece().page().size(), now));
+    }
+
     public boolean hasRoomToPeer() {
         return peer.hasSpareRoom();
     }

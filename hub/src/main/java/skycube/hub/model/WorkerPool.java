@@ -24,6 +24,7 @@ public final class WorkerPool {
     public static final WorkerPool NONE = new WorkerPool(Runnable::run);
 
     private final Executor workers;
+    private final CpuMeter cpu = new CpuMeter();
     private final HubThread hubThread = new HubThread();
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
     private volatile BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
@@ -31,7 +32,11 @@ public final class WorkerPool {
     };
 
     public WorkerPool(Executor workers) {
-        this.workers = workers;
+        this.workers = cpu.inheriting(workers);
+    }
+
+    public CpuMeter cpu() {
+        return cpu;
     }
 
     public HubThread hubThread() {
@@ -149,6 +154,7 @@ public final class WorkerPool {
     /** Hands over the results of the background work that has finished. */
     public void collect(Now now) {
         hubThread.check();
+        cpu.onTurn(now);
         for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
             next.accept(now);
         }

@@ -88,6 +88,9 @@ final class SiteTailRequests {
         for (Arrival arrival : arrivals) {
             peersPageAt = arrival.fetch.isThroughPeer() ? now.elapsed() : peersPageAt;
             arrival.fetch.tailOf(arrival.page).ifPresent(id -> {
+                if (!arrival.fetch.isThroughPeer()) {
+                    links.onPageFrom(site, id.window().view(), arrival.page, now);
+                }
                 if (!store.append(id, arrival.fetch.keyBefore(id, arrival.page), arrival.page.piece())) {
                     arrival.fetch.withdraw(id);
                     pausedAt = now.elapsed();

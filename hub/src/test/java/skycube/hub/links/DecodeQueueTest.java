@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.SiteLocation;
+import skycube.hub.model.CpuMeter;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FrameChainId;
@@ -116,7 +117,12 @@ final class DecodeQueueTest {
         var layout = new ClusterLayout(
                 Schema.CDN, List.of("east"), List.of(new ClusterLayout.Site(new SiteLocation(site, "europe"), "east")));
         var receiver = new SiteReceiver(
-                Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLogProgress.NONE, FrameCodec.STANDARD, 0, NOW);
+                Fleet.draft(layout, 1).site(site).orElseThrow(),
+                PeerLogProgress.NONE,
+                FrameCodec.STANDARD,
+                new CpuMeter(),
+                0,
+                NOW);
         sendFirstFrame(receiver, new FrameChainId(1, 0), frame);
         return receiver;
     }

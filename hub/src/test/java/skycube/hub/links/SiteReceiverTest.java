@@ -11,6 +11,7 @@ import skycube.cube.SiteLocation;
 import skycube.cube.ViewShape;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.CpuMeter;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.ClusterLayout;
@@ -26,6 +27,7 @@ class SiteReceiverTest {
             FleetSite.of(new ClusterLayout.Site(new SiteLocation("fra", "eu"), "east")),
             PeerLogProgress.NONE,
             FrameCodec.STANDARD,
+            new CpuMeter(),
             0,
             NOW);
 

@@ -52,9 +52,7 @@ public final class LightSiteRecords implements AutoCloseable {
      * @param sql its rows are compared in their order only if it ends in an ORDER BY. It must then break its ties
      */
     public Optional<String> difference(String sql, Span window, List<Row> rows) throws SQLException {
-        duck.execute("""
-                CREATE OR REPLACE VIEW %s AS SELECT *, epoch_ms(booked) AS ts FROM records JOIN plays USING (batch)
-                WHERE booked >= %d AND booked < %d""".formatted(schema.table(), window.start(), window.end()));
+        showOnly(window);
         var expected = new ArrayList<JsonNode>();
         for (JsonNode row : duck.rows(sql)) {
             expected.add(byPlace(row.valueStream().toList()));
@@ -68,6 +66,22 @@ public final class LightSiteRecords implements AutoCloseable {
             actual.sort(BY_VALUES_AS_TEXT);
         }
         return ValueComparison.difference(expected, actual);
+    }
+
+    /** DuckDB's rows for any SQL over the span's records. */
+    public List<List<?>> rows(String sql, Span span) throws SQLException {
+        showOnly(span);
+        return duck.rows(sql).stream()
+                .<List<?>>map(row -> row.valueStream()
+                        .map(value -> value.isNumber() ? value.numberValue() : value.asText())
+                        .toList())
+                .toList();
+    }
+
+    private void showOnly(Span window) throws SQLException {
+        duck.execute("""
+                CREATE OR REPLACE VIEW %s AS SELECT *, epoch_ms(booked) AS ts FROM records JOIN plays USING (batch)
+                WHERE booked >= %d AND booked < %d""".formatted(schema.table(), window.start(), window.end()));
     }
 
     private static JsonNode byPlace(List<?> values) {

@@ -27,6 +27,14 @@ final class CutQueryRecount implements AutoCloseable {
         }
     }
 
+    synchronized String describeCosts(Setup setup, Trial trial) {
+        try {
+            return new QueryCostTable(setup, trial, recordsOf(setup)).describe();
+        } catch (IOException | SQLException | InterruptedException e) {
+            throw new IllegalStateException("the costs could not be estimated", e);
+        }
+    }
+
     private LightSiteRecords recordsOf(Setup setup) throws IOException, SQLException {
         if (records == null || !faults.equals(setup.faults())) {
             close();

@@ -1,5 +1,6 @@
 package skycube.lab.trials;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import skycube.cube.Span;
 import skycube.cube.ViewDemand;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.hub.model.QueryCost;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.audit.Findings;
 import skycube.lab.light.PlaybackCube;
@@ -55,6 +57,11 @@ final class Trial implements TestHooks {
 
     private final Map<String, Hub> followedLate = new HashMap<>();
 
+    /** By hub, what it had metered when the traffic ended. */
+    private final List<List<QueryCost>> metered = new ArrayList<>();
+
+    private double lastMinuteKilobytes;
+
     Trial(Setup setup, Findings findings) {
         this(setup, findings, UnaryOperator.identity(), false);
     }
@@ -91,6 +98,21 @@ final class Trial implements TestHooks {
         return watch.finalsOfPart(name);
     }
 
+    /** What the hub with that number has charged the query for each site, in the last minute of the traffic. */
+    double meteredKilobytes(int hub, String query) {
+        return metered.get(hub).stream()
+                        .filter(cost -> cost.name().equals(query))
+                        .mapToLong(QueryCost::linkBytes)
+                        .sum()
+                / 1e3
+                / setup.layout().sites().size();
+    }
+
+    /** What a site's link has carried in that minute, both ways. */
+    double lastMinuteKilobytes() {
+        return lastMinuteKilobytes;
+    }
+
     private long now() {
         return timeline.now();
     }
@@ -106,6 +128,12 @@ final class Trial implements TestHooks {
                 && timeline.now() < setup.traffic().end() + BACKFILL_MILLIS) {
             world.hubs().forEach(this::follow);
             score.runSecond();
+            if (now() == setup.traffic().end()) {
+                world.hubs()
+                        .forEach(hub ->
+                                metered.add(hub.serving().map(Hub::queryCosts).orElse(List.of())));
+                lastMinuteKilobytes = score.lastMinuteKilobytes();
+            }
         }
         watch.unfinished().ifPresent(reading -> findings.violation("never final", setup.name() + ": " + reading));
         return score;
@@ -142,19 +170,24 @@ final class Trial implements TestHooks {
                 query.sql(), sql -> Plan.compile(setup.layout().schema(), sql));
     }
 
+    static QueryRequest requestFor(Query query) {
+        return new QueryRequest(
+                        query.name(),
+                        query.sql(),
+                        1_000L * query.windowSeconds(),
+                        1_000L * query.slideSeconds(),
+                        1_000L * query.refreshSeconds(),
+                        query.isBounded(),
+                        OptionalLong.empty(),
+                        "trial")
+                .withOptions(new QueryOptions(query.isOnDemand(), OptionalLong.empty()));
+    }
+
     private void register(SimulatedHub at) {
         for (Query query : setup.queries()) {
-            var request = new QueryRequest(
-                            query.name(),
-                            query.sql(),
-                            1_000L * query.windowSeconds(),
-                            1_000L * query.slideSeconds(),
-                            1_000L * query.refreshSeconds(),
-                            query.isBounded(),
-                            OptionalLong.empty(),
-                            "trial")
-                    .withOptions(new QueryOptions(query.isOnDemand(), OptionalLong.empty()));
-            var _ = at.serving().orElseThrow().register(request, at.machine().now());
+            var _ = at.serving()
+                    .orElseThrow()
+                    .register(requestFor(query), at.machine().now());
         }
     }
 

@@ -105,6 +105,11 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--account", description = "Also prints where the first site's bytes go, by message and by view.")
     private boolean showsAccount;
 
+    @Option(
+            names = "--costs",
+            description = "Also prints what the hubs meter for each query, and what `explain` would estimate.")
+    private boolean showsCosts;
+
     @Option(names = "--at-once", description = "How many trials run side by side. Default: ${DEFAULT-VALUE}.")
     private int atOnce = 1;
 
@@ -150,7 +155,8 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             }
         }
         return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "")
-                + (showsAccount ? trial.describeAccount() : "");
+                + (showsAccount ? trial.describeAccount() : "")
+                + (showsCosts ? recount.describeCosts(setup, trial) : "");
     }
 
     private List<Setup> setups() throws IOException {

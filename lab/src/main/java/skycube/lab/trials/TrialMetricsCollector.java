@@ -73,6 +73,15 @@ final class TrialMetricsCollector {
         return perSiteMinute(Second::up) + perSiteMinute(Second::down);
     }
 
+    /** The same for the last 60 seconds that have run. */
+    double lastMinuteKilobytes() {
+        Second last = seconds.getLast();
+        Second first = seconds.get(Math.max(0, seconds.size() - 61));
+        return (last.up() + last.down() - first.up() - first.down())
+                / 1e3
+                / setup.layout().sites().size();
+    }
+
     long stalestMillis() {
         return watch.freshnessMillis.getMaxValue();
     }

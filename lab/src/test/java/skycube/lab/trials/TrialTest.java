@@ -1,6 +1,7 @@
 package skycube.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,29 @@ class TrialTest {
         TrialMetricsCollector whole = run(setup(DesignVariant.WHOLE, List.of(QueryMixGenerator.TOP), USUAL_LINK, 2));
 
         assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 4);
+    }
+
+    @Test
+    @Slow
+    void bothHubsChargeEachQueryForItsOrdersAndTailsAndTheChargesAddUpToTheLinksBytes() {
+        String byDomain = "SELECT domain, %s AS n FROM requests GROUP BY domain";
+        List<Query> queries = List.of(
+                new Query("counts", byDomain.formatted("count(*)"), 30),
+                new Query("twin", byDomain.formatted("count(*) + 1"), 30),
+                new Query("sums", byDomain.formatted("sum(bytes)"), 30),
+                new Query("p99", byDomain.formatted("quantile_disc(latency_us, 0.99)"), 30));
+        var findings = new Findings();
+        var trial = new Trial(setup(DesignVariant.BUILT, queries, USUAL_LINK, 2, "s0:flood=2@60+25"), findings);
+        var _ = trial.run();
+
+        assertThat(findings.examples()).isEmpty();
+        assertThat(trial.meteredKilobytes(0, "twin")).isEqualTo(trial.meteredKilobytes(0, "counts"));
+        for (int hub : List.of(0, 1)) {
+            assertThat(queries.stream()
+                            .mapToDouble(query -> trial.meteredKilobytes(hub, query.name()))
+                            .sum())
+                    .isCloseTo(trial.lastMinuteKilobytes(), withinPercentage(5));
+        }
     }
 
     @ParameterizedTest

@@ -199,7 +199,7 @@ final class Normalizer {
                                 () -> new UnsupportedQueryException(
                                         table,
                                         "there is no table " + name + ". A query reads " + schema.table()
-                                                + " and lookups. At a hub it can read answers.NAME, and a one-time question system.sites")));
+                                                + " and lookups. At a hub it can read answers.NAME, and a one-time question system.sites, system.queries and system.questions")));
         return table;
     }
 

@@ -14,7 +14,7 @@ import skycube.duckdb.Quoting;
 import skycube.duckdb.TypedColumn;
 
 /** The columns of the records' table, as DuckDB sees them. */
-record RecordColumns(Schema schema) {
+public record RecordColumns(Schema schema) {
     /** Enough for the year 3000, and short of where DuckDB's calendar functions give up. */
     private static final long LAST_MILLIS = 1L << 45;
 
@@ -33,7 +33,7 @@ record RecordColumns(Schema schema) {
     }
 
     /** Its name in a part. */
-    static String spelled(Column column) {
+    public static String spelled(Column column) {
         return column instanceof Column.Computed(var scalar)
                 ? SiteExpression.spelled(scalar)
                 : Quoting.identifier(column.name());

@@ -65,6 +65,13 @@ public interface TableCatalog {
     /** @param name as the query has it. SQL ignores its case */
     Optional<Entry> find(TableName name);
 
+    static TableCatalog of(Map<TableName, Entry> tables) {
+        return wanted -> tables.entrySet().stream()
+                .filter(table -> table.getKey().toString().equalsIgnoreCase(wanted.toString()))
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
     default TableCatalog or(TableCatalog other) {
         return name -> find(name).or(() -> other.find(name));
     }

@@ -115,7 +115,10 @@ final class DerivedAnswers {
         CompiledQuery compiled = standing.compile(query);
         DerivedCut cut = compiled.derived().orElseThrow();
         try (var tables = new SourceTables(cut.sources())) {
-            SourceReader.Summaries read = sources.read(cut, window, state, tables);
+            SourceReader.Summaries read;
+            try (var _ = evaluator.timer(query)) {
+                read = sources.read(cut, window, state, tables);
+            }
             boolean isFinal = read.all().isFinal() && window.end() <= state.endedBy() && start < period.contestedFrom();
             if (onlyFinal && !isFinal) {
                 return Optional.empty();

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
@@ -46,6 +47,11 @@ final class OuterEvaluator {
 
     /** An answer that stands in for one that is too large is made from so many of its part's rows. */
     private static final int STAND_IN_ROWS = 1_000;
+
+    interface Timer extends AutoCloseable {
+        @Override
+        void close();
+    }
 
     private static final class State {
         final ReentrantLock turn = new ReentrantLock(true);
@@ -86,6 +92,7 @@ final class OuterEvaluator {
     private final OuterResultCache results;
     private final long startedAt;
     private final LongSupplier nanos;
+    private volatile ObjLongConsumer<QueryDefinition> onWork = (_, _) -> {};
     /** Those of deleted queries go unused, and then expire. */
     private final Cache<Long, State> states = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -99,6 +106,17 @@ final class OuterEvaluator {
         this.pool = pool;
         this.lookups = lookups;
         this.results = results;
+    }
+
+    /** The listener hears for how many nanoseconds a query has kept a child or a thread busy. */
+    void onWork(ObjLongConsumer<QueryDefinition> listener) {
+        onWork = listener;
+    }
+
+    /** Charges that query for the time until the result is closed. */
+    Timer timer(QueryDefinition query) {
+        long began = nanos.getAsLong();
+        return () -> onWork.accept(query, nanos.getAsLong() - began);
     }
 
     void prestart() {
@@ -196,7 +214,10 @@ final class OuterEvaluator {
                 .map(lookups::upload)
                 .toList();
         try (DuckDbSession session = pool.shareOf(query.definition().owner())
-                .open(Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND), () -> false)) {
+                        .open(
+                                Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND),
+                                () -> false);
+                var _ = timer(query.definition())) {
             for (int place = 0; place < tables.size(); place++) {
                 session.load(tables.get(place)
                         .asTable(query.cut().tables().get(place), OptionalLong.empty(), OptionalLong.empty()));

@@ -18,19 +18,13 @@ import skycube.sql.RowLevelAccessFilter;
 /** The table {@code system.sites}, of the sites that are in service or in reach. A reader with a condition sees those that it leaves, and no shares. */
 public record SitesTable(HubThreadCaller hub, ReaderScope scope) implements TableCatalog.Entry {
     public static final TableName NAME = TableName.inSystem("sites");
-    public static final List<TypedColumn> COLUMNS = List.of(
+    private static final List<TypedColumn> COLUMNS = List.of(
             new TypedColumn("name", "VARCHAR"),
             new TypedColumn("region", "VARCHAR"),
             new TypedColumn("missing", "BOOLEAN"),
             new TypedColumn("share", "DOUBLE"));
 
     private record Snapshot(List<SiteStatus> sites, SiteShares shares, Schema schema) {}
-
-    public static TableCatalog catalog(HubThreadCaller hub, ReaderScope scope) {
-        return name -> name.toString().equalsIgnoreCase(NAME.toString())
-                ? Optional.of(new SitesTable(hub, scope))
-                : Optional.empty();
-    }
 
     @Override
     public List<TypedColumn> columns() {

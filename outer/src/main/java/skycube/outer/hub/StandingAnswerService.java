@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -194,6 +195,11 @@ public final class StandingAnswerService {
                 .map(part -> Plan.compile(schema.get(), part))
                 .toList();
         return new Prepared(cut, Optional.of(CutQueryCodec.store(cut, uploads)), parts);
+    }
+
+    /** The listener hears for how many nanoseconds a query has kept a child or a thread busy. Any thread may call it. */
+    public void onWork(ObjLongConsumer<QueryDefinition> listener) {
+        evaluator.onWork(listener);
     }
 
     /** Starts a child for the answers, so that their first reader need not wait for one. */

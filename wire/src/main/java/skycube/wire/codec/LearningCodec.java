@@ -3,6 +3,7 @@ package skycube.wire.codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import skycube.cube.CorruptException;
 import skycube.wire.Frame;
@@ -100,6 +101,11 @@ public final class LearningCodec implements FrameCodec {
 
             @Override
             public Frame decode(byte[] frame) {
+                return decode(frame, _ -> {});
+            }
+
+            @Override
+            public Frame decode(byte[] frame, LongConsumer bitsOfReport) {
                 RangeCoder.require(frame.length > 4, "too few bytes");
                 byte[] body = Arrays.copyOf(frame, frame.length - 4);
                 int expected = checksum(checksum, body);
@@ -111,8 +117,9 @@ public final class LearningCodec implements FrameCodec {
                 checksum = found;
                 var coder = new RangeDecoder(body, found != expected, limit);
                 var reports = new ArrayList<Report>();
-                while (chain.continues(coder, false)) {
+                for (long before = coder.bitsRead(); chain.continues(coder, false); before = coder.bitsRead()) {
                     reports.add(chain.read());
+                    bitsOfReport.accept(Math.max(1, coder.bitsRead() - before));
                 }
                 return new Frame(reports);
             }

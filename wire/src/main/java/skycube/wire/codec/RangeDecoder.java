@@ -54,6 +54,11 @@ final class RangeDecoder extends RangeCoder {
         shift(8 * RANGE_BYTES / 2);
     }
 
+    /** It rises by the bits that each value took, from an arbitrary start. */
+    long bitsRead() {
+        return 8L * at + Long.numberOfLeadingZeros(range) + rawBit + (stream == null ? 0 : stream.bitsRead());
+    }
+
     @Override
     boolean bit(int probability, boolean ignored) {
         long bound = (range >>> 16) * probability;

@@ -39,6 +39,11 @@ final class SymbolStreamDecoder {
         }
     }
 
+    /** It rises by the bits that each symbol took, from an arbitrary start. */
+    long bitsRead() {
+        return (long) Character.SIZE * at + Long.numberOfLeadingZeros(state) + Long.numberOfLeadingZeros(other);
+    }
+
     /** Reads at most a {@linkplain ValueBatch#CAPACITY batch} of symbols, each by the table of its context. */
     void read(char[][] tables, int[] contexts, int[] symbols, int size) {
         long next = state;

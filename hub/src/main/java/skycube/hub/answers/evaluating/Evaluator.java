@@ -228,17 +228,25 @@ public final class Evaluator {
 
     /** Empty if the work fails. */
     private <R> Optional<R> resultOf(PendingAnswer pending, Supplier<R> work) {
-        return workerPool.attempt(pending.window(), work, pending.schedule().failures()::noteCause);
+        return workerPool.attempt(
+                pending.window(),
+                () -> charged(pending, pending.schedule().workMillis() == 0, work),
+                pending.schedule().failures()::noteCause);
+    }
+
+    private <R> R charged(PendingAnswer pending, boolean isSmall, Supplier<R> work) {
+        return workerPool.cpu().charge(pending.sharedPlan().plan().fingerprint(), isSmall, work);
     }
 
     private void concludeLater(Evaluation evaluation) {
         inBackground++;
         PendingAnswer pending = evaluation.pending();
 
-        workerPool.later(() -> resultOf(pending, () -> conclude(evaluation)), (result, now) -> {
-            inBackground--;
-            result.ifPresentOrElse(concluded::add, () -> pending.onEvaluationFailed(now));
-        });
+        workerPool.later(
+                () -> charged(pending, false, () -> resultOf(pending, () -> conclude(evaluation))), (result, now) -> {
+                    inBackground--;
+                    result.ifPresentOrElse(concluded::add, () -> pending.onEvaluationFailed(now));
+                });
     }
 
     private EvaluationResult conclude(Evaluation evaluation) {

@@ -1,4 +1,4 @@
-package skycube.hub.links;
+package skycube.hub.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

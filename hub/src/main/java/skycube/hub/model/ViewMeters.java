@@ -1,12 +1,17 @@
-package skycube.hub.links;
+package skycube.hub.model;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import skycube.cube.Now;
 
-/** Counts the bytes of each view as a {@link ByteMeter} would, but in a few arrays, since a hub has a million pairs of a site and a view. */
-final class ViewMeters {
-    private static final int STEPS = (int) (ByteMeter.MEMORY_MILLIS / ByteMeter.STEP_MILLIS);
+/** Counts what each view has cost in the last twelve whole steps, be it bytes or microseconds. It uses a few arrays, since a hub has a million pairs of a site and a view. */
+public final class ViewMeters {
+    public static final long STEP_MILLIS = 5_000;
+
+    /** Those of a minute, and the present one. */
+    public static final int STEPS = 13;
 
     private Long2IntOpenHashMap columns = new Long2IntOpenHashMap();
     /** By step, then by the view's column. */
@@ -16,20 +21,33 @@ final class ViewMeters {
     private long prunedAtStep;
     private long addedBeforeStep = Long.MIN_VALUE;
 
-    long perMinute(long view, Now now) {
+    public long perMinute(long view, Now now) {
         advance(now);
         int column = columns.getOrDefault(view, -1);
         return column < 0 ? 0 : sumOf(bytes, column) - bytes[Math.floorMod(newestStep, STEPS)][column];
     }
 
-    void add(long view, int more, Now now) {
+    public void add(long view, int more, Now now) {
         advance(now);
         int column = columnOf(view);
         bytes[Math.floorMod(newestStep, STEPS)][column] += more;
     }
 
+    /** Divides the whole among those views by their weights. Nothing is lost by rounding. */
+    public void divide(long whole, long[] weights, IntToLongFunction views, Now now) {
+        double each = whole / (double) Math.max(1, LongStream.of(weights).sum());
+        long weight = 0;
+        long given = 0;
+        for (int index = 0; index < weights.length; index++) {
+            weight += weights[index];
+            int share = Math.clamp(Math.round(weight * each) - given, 0, Integer.MAX_VALUE);
+            add(views.applyAsLong(index), share, now);
+            given += share;
+        }
+    }
+
     /** Adds the steps that have ended since the last call to the meters of all sites. Several sites may do so at the same time. */
-    void addEndedStepsTo(ViewMeters all, Now now) {
+    public void addEndedStepsTo(ViewMeters all, Now now) {
         advance(now);
         for (long step = Math.max(addedBeforeStep, newestStep - STEPS + 1); step < newestStep; step++) {
             int slot = Math.floorMod(step, STEPS);
@@ -57,7 +75,7 @@ final class ViewMeters {
     }
 
     private void advance(Now now) {
-        long step = Math.floorDiv(now.elapsed(), ByteMeter.STEP_MILLIS);
+        long step = Math.floorDiv(now.elapsed(), STEP_MILLIS);
         for (long next = Math.max(newestStep + 1, step - STEPS); next <= step; next++) {
             Arrays.fill(bytes[Math.floorMod(next, STEPS)], 0);
         }
