@@ -17,6 +17,7 @@ Nothing measured CPU time, and nothing priced a query before it was added.
 | --- | ---: | ---: |
 | 19 queries, 3 sites | 2,256 | 2,258 |
 | 14 queries, 2 sites | 1,586 | 1,603 |
+| the 19 below, 4 sites | 1,571 | 1,587 |
 
 The two hubs agreed within 1% on each query above 10 kB. By cells, the count and the sum by domain would have stood 1 to 2; they cost 68 and 336.
 
@@ -36,3 +37,38 @@ Each has the part's own WHERE, with the reader's condition. Nothing else enters:
 
 `LinkCostModel` prices that sample. Its constants were fitted on two trials at skew 1.0, with other queries than those below. The first guess was 5 times too high for percentiles of few groups, whose bands it did not know, and 4 to 7 times too low for sliding top lists and rules on ratios.
 
+One run on a skew that nothing was fitted to, with the model unchanged since. A trial's sites have no DuckDB, so the recount's answers the four questions; `CostsTest` has real sites answer them.
+
+```
+bin/skycube trial --sites 4 --reels 4 --fresh --minutes 3 --rate 6000 --domains 30000 --skew 0.8 --seed 7 --costs --queries lab/queries/costs.txt
+```
+
+| query | metered, kB a site-minute | estimated | ratio |
+| --- | ---: | ---: | ---: |
+| count | 65.0 | 71.9 | 1.11 |
+| sums | 333.6 | 399.6 | 1.20 |
+| pairs | 1.1 | 1.3 | 1.24 |
+| not-found | 44.6 | 52.3 | 1.17 |
+| sliding-count | 62.2 | 55.8 | 0.90 |
+| bounded | 138.9 | 125.5 | 0.90 |
+| top-20 | 0.4 | 0.8 | 1.76 |
+| top-paths | 42.3 | 12.4 | 0.29 |
+| top-sliding | 13.5 | 9.5 | 0.70 |
+| worst | 34.1 | 23.3 | 0.68 |
+| over-30 | 61.2 | 51.4 | 0.84 |
+| over-1000 | 2.2 | 1.9 | 0.87 |
+| gigabyte | 6.6 | 10.1 | 1.53 |
+| error-rate | 4.2 | 3.9 | 0.92 |
+| median | 215.0 | 173.8 | 0.81 |
+| p95-site | 2.5 | 1.9 | 0.75 |
+| p99-status | 0.9 | 2.4 | 2.63 |
+| speed-part-0 | 1.7 | 1.1 | 0.65 |
+| spread-part-0 | 541.4 | 599.5 | 1.11 |
+
+**Where it misses.** 17 of 19 are within a factor of two.
+
+- A top list by a sum over very many small keys is 3.4 times too low. The sample has only counts, and a few large records make many paths candidates.
+- A percentile of few groups is priced at about 2 kB whatever its values, so one whose values are narrow is 2.6 times too high.
+- A rule on a ratio or mean costs by how many groups lie near its limit, which the sample does not show. In fitting, one of 0.5 kB would be put at about 2.
+- Sums are priced at 18 bits, so those of tiny or constant values are too high. One site stands for all, and fleets of over four sites were not tried.
+- It leaves out a query's first names, a flood, and the savings of unread, shared or bundled views.
