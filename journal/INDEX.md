@@ -124,6 +124,7 @@
 - [Changing a large catalog](decisions/catalog-changes.md)
 - [Changing a site's region](decisions/regions.md)
 - [Cursors that last 30 s, in bounded memory](decisions/cursors.md)
+- [Evener load and a shorter turn, for 300 sites](decisions/hub-under-load.md)
 - [From a decoded frame to the merged totals](decisions/numbered-postings.md)
 - [One description of the fleet](decisions/fleet.md)
 - [One query for every customer's token](decisions/shared-queries.md)
