@@ -72,3 +72,5 @@ bin/skycube trial --sites 4 --reels 4 --fresh --minutes 3 --rate 6000 --domains 
 - A rule on a ratio or mean costs by how many groups lie near its limit, which the sample does not show. In fitting, one of 0.5 kB would be put at about 2.
 - Sums are priced at 18 bits, so those of tiny or constant values are too high. One site stands for all, and fleets of over four sites were not tried.
 - It leaves out a query's first names, a flood, and the savings of unread, shared or bundled views.
+
+**Not measured:** what the meters cost a hub at scale. A trial also calls a ranking by a percentile wrong, since its reference has only buckets; DuckDB's recount of such a final agreed with the hub.
