@@ -149,6 +149,18 @@ class FormulaAggregatesTest {
     }
 
     @Test
+    void aVarianceThatTheHubWorksOutIsZeroForEqualValues() throws Exception {
+        var oracle = new Oracle(600, 1);
+        String sql = """
+                SELECT domain, status FROM requests GROUP BY ALL
+                HAVING stddev(exp(status / 11 + 0 * bytes + (latency_us % 2))) FILTER (WHERE latency_us % 2 = 0) = 0""";
+
+        assertThat(sendsMeasures(Oracle.standingCut(sql))).isTrue();
+        assertThat(oracle.truth(sql)).isNotEmpty();
+        oracle.check(sql, sql);
+    }
+
+    @Test
     void withoutRoomForFormulasTheSitesStillWorkOutTheOtherExpressions() throws Exception {
         String sql = "SELECT lower(domain), avg(%s) FROM requests GROUP BY 1".formatted(SPEED);
         try (var session = Oracle.POOL.open(60_000, () -> false)) {

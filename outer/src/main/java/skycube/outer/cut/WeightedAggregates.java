@@ -167,10 +167,14 @@ final class WeightedAggregates {
             default ->
                 Optional.ofNullable(SPREADS.get(name))
                         .flatMap(formula -> partition.map(groups -> {
+                            // Rounding must not move the mean out of the values' range, or equal values would vary.
+                            JsonNode counted = syntax.template("if(_0 > 0, _1, NULL)", weight, number);
                             JsonNode mean = syntax.template(
-                                    "_0 / _1",
+                                    "least(greatest(_0 / _1, _2), _3)",
                                     over("sum(_0) OVER ()", product, groups),
-                                    over("sum(_0) OVER ()", weight, groups));
+                                    over("sum(_0) OVER ()", weight, groups),
+                                    over("min(_0) OVER ()", counted, groups),
+                                    over("max(_0) OVER ()", counted, groups));
                             JsonNode squares = table.sumOnce(
                                     syntax.template("pow(_0 - _1, 2) * nullif(_2, 0)", number, mean, weight));
                             return syntax.template(formula, squares, table.sumOnce(weight));
