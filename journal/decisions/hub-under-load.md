@@ -28,6 +28,7 @@ bin/skycube bench --light --queries 10000 --follow 1000 --followed-refresh 1 --s
 | | after; the host held its cores back for 174 s in all | 6.10 | 12.4; 49.9; **80.8** | 36.0 | 976 | 34 |
 
 No audit found a wrong answer. The last run also left 6 windows not final 30 s after the traffic. **At 150 sites the start now broke the 15 s, in its first 15 s, where the earlier run had not.**
+We suspected the compiler's new setting. A run with the old one was worse, with 35.1 s at worst and a p99 of 5.4 s after the first minute, but its host held the cores back for 189 s. So the cause is not known.
 The harsh mix, absent sites and changes of queries were not run.
 
 ## Where a site's second goes
