@@ -66,10 +66,13 @@ public record TrafficSettings(
                 latency);
     }
 
-    /** Inverts the distribution of a power law. */
+    /** Inverts the distribution of a power law. With a skew of 1 its integral is a logarithm, and no power. */
     private int rank(int count, RandomGenerator random) {
         double power = 1 - skew;
-        double rank = Math.pow(1 + random.nextDouble() * (Math.pow(count + 1, power) - 1), 1 / power);
+        double share = random.nextDouble();
+        double rank = power == 0
+                ? Math.pow(count + 1, share)
+                : Math.pow(1 + share * (Math.pow(count + 1, power) - 1), 1 / power);
         return Math.min(count, (int) rank) - 1;
     }
 }
