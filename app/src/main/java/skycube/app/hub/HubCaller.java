@@ -12,6 +12,7 @@ import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.outer.UnansweredException;
 import skycube.outer.hub.HubThreadCaller;
 import skycube.sql.SqlException;
 
@@ -28,7 +29,7 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
         return await(0, question);
     }
 
-    /** It is 503 while the hub is catching up. A call may throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
+    /** It is 503 while the hub is catching up. A call may throw a {@link Problem}, an {@link SqlException} or an {@link UnansweredException}. Anything else stops the hub. */
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> question) {
         long began = SystemClock.elapsed();
@@ -100,7 +101,7 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
             hub.noticePause(now);
             hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
             return question.put(hub, now);
-        } catch (Problem | SqlException refusal) {
+        } catch (Problem | SqlException | UnansweredException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }

@@ -231,6 +231,17 @@ class ScopedTokenTest {
         assertThat(listed.get("shared_with").asInt()).isZero();
         assertThat(shop.send(shop.request("/v1/queries/usage").DELETE()).status())
                 .isEqualTo(403);
+
+        var aliased = Map.of(
+                "sql", "SELECT path AS domain, count(*) AS n FROM requests GROUP BY 1", "window", "5s", "shared", true);
+        long replacedFrom = admin.put("/v1/queries/usage?replace=true", aliased)
+                .body()
+                .get("replaced_from")
+                .asLong();
+        assertThat(shop.get("/v1/queries/usage/windows/" + replacedFrom).status())
+                .as("a window of a definition that is not grouped by the condition's column")
+                .isEqualTo(404);
+        assertThat(domains(shop.read(window + "?sort=domain"))).isEqualTo(OWN);
     }
 
     private void checkPostgres(String address) throws Exception {
