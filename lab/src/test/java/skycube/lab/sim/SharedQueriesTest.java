@@ -27,6 +27,7 @@ import skycube.outer.UnansweredException;
 import skycube.outer.hub.ReadableQueries;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.QueryOptions;
 
@@ -37,6 +38,8 @@ class SharedQueriesTest {
             "SELECT site, status, domain, count(*) AS n FROM requests GROUP BY site, status, domain ORDER BY n DESC";
     private static final String OUTER =
             "SELECT r.site, status, domain, sqrt(count(*)) AS n, label FROM requests r LEFT JOIN labels USING (domain) GROUP BY ALL";
+    private static final String GROUPS =
+            "(SELECT site, status, domain, path, count(*) AS n FROM requests GROUP BY ALL)";
     private static final String OWN = "domain = 'd1.c0.example'";
     private static final Span BUSY = new Span(at(0), at(120));
     private static final List<String> CONDITIONS = List.of(
@@ -83,7 +86,7 @@ class SharedQueriesTest {
         put(PLAIN, true);
         hubs.runUntil(25);
         var streamed = new ArrayList<Answer>();
-        AtomicBoolean hasEnded = follow(streamed);
+        AtomicBoolean hasEnded = follow(OWN, streamed);
         long aliased = put("SELECT site, status, path AS domain, count(*) AS n FROM requests GROUP BY 1, 2, 3", true);
         hubs.runUntil(45);
         long unshared = put(PLAIN, false);
@@ -164,6 +167,76 @@ class SharedQueriesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PIVOT %s ON status IN (200 AS domain) USING max(path) GROUP BY site",
+                "PIVOT %s ON domain IN ('d2.c0.example' AS domain) USING max(path) GROUP BY n",
+                "UNPIVOT %s ON domain, path INTO NAME path VALUE domain",
+                "UNPIVOT %s ON domain, path INTO NAME domain VALUE text",
+                "SELECT x.domain, sum(n) FROM %s g LEFT JOIN LATERAL (SELECT g.domain WHERE g.n < 5) x ON true GROUP BY 1",
+                "FROM %s UNION ALL BY NAME SELECT 1 AS n"
+            })
+    void aColumnThatOnlyHasTheNameOfAGroupColumnOrIsSometimesNullInItsPlaceIsNone(String form) throws Exception {
+        put(form.formatted(GROUPS), true);
+
+        assertThat(reader(EAST, OWN).find("q")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PIVOT %s ON status IN (200, 404) USING sum(n), max(path) GROUP BY site, domain",
+                "UNPIVOT %s ON status, n INTO NAME what VALUE amount",
+                "SELECT x.domain, sum(n) FROM %s g, LATERAL (SELECT g.domain) x GROUP BY 1"
+            })
+    void aGroupColumnCountsAfterAPivotOrALateralTableHasPassedItOn(String form) throws Exception {
+        put(form.formatted(GROUPS), true);
+
+        assertThat(reader(EAST, OWN).find("q")).isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "a group column that COLUMNS or RENAME selects is not traced", failsWith = "by COLUMNS")
+    void aGroupColumnCountsHoweverItIsSelected() throws Exception {
+        put("SELECT COLUMNS('domain|path'), sum(n) FROM %s GROUP BY ALL".formatted(GROUPS), true);
+
+        assertThat(reader(EAST, OWN).find("q"))
+                .as("the query that selects by COLUMNS")
+                .isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sqrt(count(*))", "count(DISTINCT path) + count(*)"})
+    void aFloodAtAHiddenSiteLeavesTheValuesOfOuterSqlExactOnEveryRoute(String value) throws Exception {
+        String sql = "SELECT site, domain, %s AS n FROM requests GROUP BY site, domain".formatted(value);
+        String ownSite = "site = 's1'";
+        put(sql, true);
+        hubs.runUntil(19);
+        var streamed = new ArrayList<Answer>();
+        follow(ownSite, streamed);
+        hubs.world().network().setRate("s0", "east", 4_000);
+        hubs.world().network().setRate("s0", "west", 4_000);
+        hubs.producer(0).setFlood(400);
+        hubs.runUntil(55);
+
+        Answer own = read(EAST, ownSite, at(20));
+        Answer whole = client(EAST).read("q", at(20), null);
+        var window = new Span(at(20), at(40));
+
+        assertThat(whole.exact()).isFalse();
+        assertThat(whole.siteNames()).contains("s0");
+        assertThat(own.exact()).isTrue();
+        assertThat(own.siteNames()).containsExactly("s1");
+        List<List<Object>> truth =
+                valuesOf(client(EAST).askOnce(sql.replace("GROUP BY", "WHERE " + ownSite + " GROUP BY"), window));
+        assertThat(valuesOf(own)).isNotEmpty().containsExactlyInAnyOrderElementsOf(truth);
+        Answer table = client(EAST).askOnce("SELECT site, domain, n FROM answers.q", window, scopeOf(ownSite));
+        assertThat(table.exact()).isTrue();
+        assertThat(valuesOf(table)).containsExactlyInAnyOrderElementsOf(truth);
+        assertThat(streamed).isNotEmpty().allMatch(Answer::exact);
+    }
+
     private void requireOwnRows(int hub) throws Exception {
         String columns = "SELECT site, status, domain, n FROM answers.q";
         for (String condition : CONDITIONS) {
@@ -203,7 +276,7 @@ class SharedQueriesTest {
                 .first();
     }
 
-    private AtomicBoolean follow(List<Answer> answers) {
+    private AtomicBoolean follow(String condition, List<Answer> answers) {
         var hasEnded = new AtomicBoolean();
         var follower = new AnswerFollower() {
             @Override
@@ -221,7 +294,7 @@ class SharedQueriesTest {
                 return !hasEnded.get();
             }
         };
-        client(EAST).ask((_, now) -> reader(EAST, OWN).follow("q", OptionalLong.of(at(0)), null, follower, now));
+        client(EAST).ask((_, now) -> reader(EAST, condition).follow("q", OptionalLong.of(at(0)), null, follower, now));
         return hasEnded;
     }
 

@@ -12,16 +12,17 @@ import static skycube.outer.tree.Trees.elements;
 import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.isQuery;
 import static skycube.outer.tree.Trees.member;
-import static skycube.outer.tree.Trees.namesOf;
 import static skycube.outer.tree.Trees.rewrite;
 import static skycube.outer.tree.Trees.tableAliasOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -79,6 +80,7 @@ final class ColumnLineage {
     private final List<Input> inputs = new ArrayList<>();
     private final Map<JsonNode, Select> selects = new IdentityHashMap<>();
     private final Map<JsonNode, LateralTable> laterals = new IdentityHashMap<>();
+    private final Set<JsonNode> optionalTables = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<JsonNode, List<JsonNode>> conditionsByJoin = new IdentityHashMap<>();
 
     ColumnLineage(DuckDbSyntaxService syntax) {
@@ -136,6 +138,11 @@ final class ColumnLineage {
     /** It is empty unless that table of a SELECT that has been traced is a lateral one. */
     Optional<LateralTable> asLateral(JsonNode table) {
         return Optional.ofNullable(laterals.get(table));
+    }
+
+    /** Whether it is a lateral table that an outer join fills with nulls, so that its columns may lack the values which it passes on. */
+    boolean isOptionalLateral(JsonNode table) {
+        return laterals.containsKey(table) && optionalTables.contains(table);
     }
 
     /** The traced columns of one table of a FROM clause, or none if they cannot be told. */
@@ -218,11 +225,12 @@ final class ColumnLineage {
                 syntax.columnsOf(with(table, "column_name_alias", List.of())).orElse(List.of());
         var items = new ArrayList<Field>();
         var groups = new ArrayList<JsonNode>();
+        int kept = columns.size() - columnsMadeBy(table);
         for (TypedColumn column : columns) {
             JsonNode value = scope.bind(columnRef(column.name()));
-            if (inputOf(value).isPresent()
+            if (items.size() < kept
                     && items.size() == groups.size()
-                    && !contains(table.path("aggregates"), node -> namesOf(node).contains(column.name()))) {
+                    && inputOf(value).isPresent()) {
                 groups.add(value);
             } else {
                 value = aggregates.isEmpty()
@@ -240,6 +248,16 @@ final class ColumnLineage {
                 List.of(),
                 List.of(),
                 from.knowsAllFields() && !columns.isEmpty());
+    }
+
+    /** Only their number tells them from those that a PIVOT or UNPIVOT keeps, since they may have the names of its source's columns. */
+    private static int columnsMadeBy(JsonNode pivot) {
+        return pivot.path("aggregates").isEmpty()
+                ? 1 + pivot.path("unpivot_names").size()
+                : pivot.path("pivots")
+                        .valueStream()
+                        .mapToInt(on -> on.path("entries").size())
+                        .reduce(pivot.path("aggregates").size(), Math::multiplyExact);
     }
 
     /**
@@ -307,6 +325,9 @@ final class ColumnLineage {
         String type = join.get("join_type").asText();
         From left = from(join.get("left"));
         From right = fromAfter(left, join.get("right"));
+        if (type.equals("LEFT")) {
+            optionalTables.add(join.get("right"));
+        }
         BiFunction<From, String, JsonNode> column =
                 (side, name) -> new NameScope(syntax, side.fields(), List.of()).bind(columnRef(name));
         List<String> using = RecordJoins.usingColumns(join, left.fields(), right.fields());

@@ -67,8 +67,8 @@ public record RowLocations(Map<String, Column.Location> columns, boolean relates
     /** The name of the column of the records that those definitions pass on unchanged, if they do. */
     static Optional<String> recordColumnIn(List<ColumnLineage.Definition> definitions, ColumnLineage lineage) {
         if (definitions.size() != 1
-                || !(lineage.inputOf(definitions.getFirst().value()).orElse(null)
-                        instanceof ColumnLineage.Input input)) {
+                || !(lineage.inputOf(definitions.getFirst().value()).orElse(null) instanceof ColumnLineage.Input input)
+                || lineage.isOptionalLateral(input.table())) {
             return Optional.empty();
         }
         if (!Normalizer.isRecords(input.table())) {

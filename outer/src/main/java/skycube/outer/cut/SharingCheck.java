@@ -34,8 +34,12 @@ public final class SharingCheck {
                         throw new UnsupportedQueryException(node, refusalOf(feature));
                     });
         });
-        List<ColumnLineage.Output> outputs =
-                lineage.outputsOf(query).filter(all -> all.size() == width).orElse(List.of());
+        // The other side of a set operation adds rows that stem from no record, with null in a column that it lacks.
+        boolean addsRows =
+                Trees.contains(query, node -> Trees.is(node, "SET_OPERATION_NODE") && ColumnLineage.readsRecords(node));
+        List<ColumnLineage.Output> outputs = lineage.outputsOf(query)
+                .filter(all -> all.size() == width && !addsRows)
+                .orElse(List.of());
         var places = new TreeMap<String, Integer>();
         for (int place = 0; place < outputs.size(); place++) {
             if (RowLocations.recordColumnIn(outputs.get(place).definitions(), lineage)

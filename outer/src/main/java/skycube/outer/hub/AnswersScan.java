@@ -232,7 +232,7 @@ final class AnswersScan implements WindowTable.Scan {
                 answer = query.isDerived()
                         ? ofDerived(starts.getLong(place))
                         : replies.get(place).orElse(null) instanceof PartAnswers parts
-                                ? standing.whole(query, parts.answers()).answer()
+                                ? standing.whole(query, parts.answers(), shared).answer()
                                 : null;
             } catch (UnansweredException e) {
                 if (e.reason() != UnansweredException.Reason.EXPIRED) {

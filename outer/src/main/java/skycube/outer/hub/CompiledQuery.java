@@ -53,7 +53,11 @@ public record CompiledQuery(
         if (definition.cut().isPresent()) {
             return definition.cut().flatMap(CutQueryCodec::loadSharedColumns);
         }
-        Plan plan = plans.getFirst();
+        return groupColumnsOf(plans.getFirst());
+    }
+
+    /** The same for one plan. It is empty under a LIMIT, where each row depends on the others. */
+    static Optional<Map<String, Integer>> groupColumnsOf(Plan plan) {
         var places = new HashMap<String, Integer>();
         plan.keyColumns()
                 .forEach((name, column) ->

@@ -31,6 +31,10 @@ final class FilteredRows implements DiskBlockRows {
         this.fingerprint = fingerprint;
     }
 
+    Rows source() {
+        return source;
+    }
+
     @Override
     public int count() {
         return passing().count();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,6 +37,7 @@ final class OuterFollower {
     private final HubThreadCaller caller;
     private final QueryDefinition query;
     private final AnswerFollower follower;
+    private final Optional<SharedAnswerFilter> reader;
     private final @Nullable String after;
     private final long joinedAt;
 
@@ -60,7 +62,9 @@ final class OuterFollower {
             QueryDefinition query,
             @Nullable String after,
             AnswerFollower follower,
+            Optional<SharedAnswerFilter> reader,
             long joinedAt) {
+        this.reader = reader;
         this.joinedAt = joinedAt;
         this.standing = standing;
         this.caller = caller;
@@ -143,7 +147,7 @@ final class OuterFollower {
         try {
             if (!sentFinals.contains(start)) {
                 WholeAnswer whole =
-                        query.parts().size() == 1 ? standing.whole(query, List.of(part)) : readAllParts(start);
+                        query.parts().size() == 1 ? standing.whole(query, List.of(part), reader) : readAllParts(start);
                 if (whole.isStandIn()) {
                     sendStandIn(whole.answer());
                     return false;
@@ -172,12 +176,12 @@ final class OuterFollower {
     /** The hub refuses {@code after} for every window but its own. */
     private WholeAnswer readAllParts(long start) throws InterruptedException {
         try {
-            return standing.read(_ -> query, start, after);
+            return standing.read(_ -> query, start, after, () -> reader);
         } catch (UnansweredException e) {
             if (e.reason() != UnansweredException.Reason.INVALID) {
                 throw e;
             }
-            return standing.read(_ -> query, start, null);
+            return standing.read(_ -> query, start, null, () -> reader);
         }
     }
 

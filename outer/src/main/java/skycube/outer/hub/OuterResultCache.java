@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
@@ -20,7 +21,8 @@ import skycube.sql.Rows;
 final class OuterResultCache {
     private static final int ENTRY_BYTES = 512;
 
-    private record Window(long query, Span span) {}
+    /** @param reader the fingerprint of the filter that the parts' rows have passed, if any */
+    private record Window(long query, Span span, OptionalLong reader) {}
 
     /** @param inputs for each part, what decides its rows */
     private record Result(List<Object> inputs, OuterRows rows, Answer answer) {}
@@ -65,7 +67,10 @@ final class OuterResultCache {
     }
 
     private static Window windowOf(CompiledQuery query, List<Answer> parts) {
-        return new Window(query.fingerprint(), parts.getFirst().window());
+        return new Window(
+                query.fingerprint(),
+                parts.getFirst().window(),
+                parts.getFirst().rows() instanceof FilteredRows own ? own.fingerprint() : OptionalLong.empty());
     }
 
     /** It is empty unless all parts are final, and for a derived query, whose finals are stored whole. A hub that discards its finals may make them again over other sites, so it names their positions. */
@@ -98,7 +103,7 @@ final class OuterResultCache {
 
     private static final class SameRows extends WeakReference<Rows> {
         SameRows(Rows rows) {
-            super(rows);
+            super(rows instanceof FilteredRows own ? own.source() : rows);
         }
 
         @Override

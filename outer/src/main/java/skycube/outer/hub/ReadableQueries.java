@@ -49,14 +49,16 @@ public record ReadableQueries(Hub hub, StandingAnswerService standing, ReaderSco
             throws InterruptedException {
         var filter = new AtomicReference<SharedAnswerFilter>();
         try {
-            Answer whole = standing.answer(
-                    it -> {
-                        QueryDefinition definition = query.apply(it);
-                        filter.set(filterFor(definition).orElse(null));
-                        return definition;
-                    },
-                    start,
-                    after);
+            Answer whole = standing.read(
+                            it -> {
+                                QueryDefinition definition = query.apply(it);
+                                filter.set(filterFor(definition).orElse(null));
+                                return definition;
+                            },
+                            start,
+                            after,
+                            () -> Optional.ofNullable(filter.get()))
+                    .answer();
             return filter.get() instanceof SharedAnswerFilter own ? own.apply(whole) : whole;
         } catch (UnansweredException e) {
             throw filter.get() == null ? e : withoutDetail(e);
@@ -76,6 +78,7 @@ public record ReadableQueries(Hub hub, StandingAnswerService standing, ReaderSco
                                 start,
                                 after,
                                 scope.includes(query) ? one : new FilteredFollower(this, query, one, follower),
+                                scope.includes(query) ? Optional.empty() : filterOf(query),
                                 now));
     }
 

@@ -69,18 +69,64 @@ public final class SharedAnswerFilter {
         return keys;
     }
 
+    /**
+     * The parts as if they had only the reader's rows and sites, for the outer SQL to run over. Otherwise what a hidden site withholds would turn
+     * the reader's exact values into bounds. It is empty if the whole answer will do.
+     */
+    Optional<List<Answer>> withoutHiddenSites(List<Answer> parts) {
+        if (!condition.testsLocation() || parts.stream().allMatch(Answer::isFinal)) {
+            return Optional.empty();
+        }
+        List<KeyFilter> filters = query.plans().stream()
+                .flatMap(plan -> CompiledQuery.groupColumnsOf(plan).flatMap(condition::onGroups).stream())
+                .toList();
+        return filters.size() < parts.size()
+                ? Optional.empty()
+                : Optional.of(IntStream.range(0, parts.size())
+                        .mapToObj(place -> withoutHiddenSites(parts.get(place), filters.get(place)))
+                        .toList());
+    }
+
+    /** It is never final, since finals of outer SQL are stored for all readers. */
+    private Answer withoutHiddenSites(Answer part, KeyFilter own) {
+        Predicate<String> isSeen = site -> sees(site, part.window());
+        List<Answer.Coverage> sites = seenSitesOf(part);
+        boolean isExact = part.isFinal() || withholdsNothing(sites);
+        return new Answer(
+                part.window(),
+                part.revision(),
+                false,
+                isExact,
+                sites,
+                part.missing().stream().filter(isSeen).toList(),
+                part.writtenOff().stream().filter(isSeen).toList(),
+                part.columns(),
+                new FilteredRows(part.rows(), own, row -> row, fingerprint),
+                isExact ? null : Map.of(),
+                List.of(),
+                List.of(),
+                Map.of(),
+                part.sitesWithoutRecords(),
+                part.drained());
+    }
+
+    private List<Answer.Coverage> seenSitesOf(Answer answer) {
+        return answer.sites().stream()
+                .filter(site -> sees(site.site(), answer.window()))
+                .toList();
+    }
+
+    private static boolean withholdsNothing(List<Answer.Coverage> sites) {
+        return sites.stream().noneMatch(site -> site.degradedBy().contains(Answer.Degradation.SKETCH));
+    }
+
     public Answer apply(Answer whole) {
         Predicate<String> isSeen = site -> sees(site, whole.window());
         boolean hidesSites = condition.testsLocation();
-        List<Answer.Coverage> sites = hidesSites
-                ? whole.sites().stream()
-                        .filter(site -> isSeen.test(site.site()))
-                        .toList()
-                : whole.sites();
+        List<Answer.Coverage> sites = hidesSites ? seenSitesOf(whole) : whole.sites();
         // What a hidden site withholds must not change the answer, since the reader's coverage does not change with it.
-        boolean isExact = hidesSites && !whole.isFinal() && !query.cut().hasOuter()
-                ? sites.stream().noneMatch(site -> site.degradedBy().contains(Answer.Degradation.SKETCH))
-                : whole.exact();
+        boolean isExact =
+                hidesSites && !whole.isFinal() && !query.cut().hasOuter() ? withholdsNothing(sites) : whole.exact();
         boolean hasUnlisted = !isExact && (hidesSites || whole.unlisted() != null);
         boolean isFreeOfCaps = !hasUnlisted
                 && !query.cut().hasOuter()

@@ -79,6 +79,9 @@ public final class StandingAnswerService {
     private final Lookups lookups;
     private final DuckDbPool cutting;
     private final OuterEvaluator evaluator;
+    /** For the rows that one reader sees. Its successes and failures say nothing of the whole query's. */
+    private final OuterEvaluator evaluatorOfOwnRows;
+
     private final OutdatedPartRenewer renewer;
     private final OldCutCheck oldCuts;
     private final ScanMemory scanMemory;
@@ -114,6 +117,8 @@ public final class StandingAnswerService {
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
                 running, lookups, new OuterResultCache(finals, cacheBytes), hub.wallMillis(), System::nanoTime);
+        evaluatorOfOwnRows = new OuterEvaluator(
+                running, lookups, new OuterResultCache(finals, cacheBytes / 4), hub.wallMillis(), System::nanoTime);
         derived = new DerivedAnswers(hub, this, evaluator, running, finals, cacheBytes / 2);
     }
 
@@ -200,6 +205,7 @@ public final class StandingAnswerService {
     /** The listener hears for how many nanoseconds a query has kept a child or a thread busy. Any thread may call it. */
     public void onWork(ObjLongConsumer<QueryDefinition> listener) {
         evaluator.onWork(listener);
+        evaluatorOfOwnRows.onWork(listener);
     }
 
     /** Starts a child for the answers, so that their first reader need not wait for one. */
@@ -263,11 +269,21 @@ public final class StandingAnswerService {
     /** As {@link #answer}. A stand-in may say less than the revision that it is to come after, so none is given then. */
     WholeAnswer read(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
             throws InterruptedException {
+        return read(query, start, after, Optional::empty);
+    }
+
+    /** @param reader it is asked once the query has been found. Its filter has yet to be applied to the result */
+    WholeAnswer read(
+            Function<Hub, QueryDefinition> query,
+            long start,
+            @Nullable String after,
+            Supplier<Optional<SharedAnswerFilter>> reader)
+            throws InterruptedException {
         PartAnswers parts = readParts(query, start, after);
         if (parts.query().isDerived()) {
             return new WholeAnswer(derived.answer(parts.query(), start, parts.derivedRevision()), false);
         }
-        WholeAnswer whole = whole(parts.query(), parts.answers());
+        WholeAnswer whole = whole(parts.query(), parts.answers(), reader.get());
         if (after != null && whole.isStandIn()) {
             throw new UnansweredException(UnansweredException.Reason.NOT_YET, BEHIND_REVISION);
         }
@@ -295,17 +311,26 @@ public final class StandingAnswerService {
     public boolean follow(
             Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
         return it.follow(
-                name, from, follower, (query, start, one) -> followDefinition(it, query, start, after, one, now));
+                name,
+                from,
+                follower,
+                (query, start, one) -> followDefinition(it, query, start, after, one, Optional.empty(), now));
     }
 
     boolean followDefinition(
-            Hub it, QueryDefinition query, OptionalLong start, @Nullable String after, AnswerFollower one, Now now) {
+            Hub it,
+            QueryDefinition query,
+            OptionalLong start,
+            @Nullable String after,
+            AnswerFollower one,
+            Optional<SharedAnswerFilter> reader,
+            Now now) {
         String seen = PartAnswers.fitted(it, query, after);
         if (query.isDerived()) {
             return derived.follow(it, query, start, seen, one, now);
         }
         return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
-                ? new OuterFollower(this, hub, query, seen, one, it.time(now)).follow(it, start)
+                ? new OuterFollower(this, hub, query, seen, one, reader, it.time(now)).follow(it, start)
                 : it.followPart(query, start, seen, one);
     }
 
@@ -323,12 +348,21 @@ public final class StandingAnswerService {
 
     /** The query's answer from those of its parts. */
     WholeAnswer whole(QueryDefinition query, List<Answer> parts) throws InterruptedException {
+        return whole(query, parts, Optional.empty());
+    }
+
+    /** @param reader the answer may lack the rows that this filter does not pass, but may also have them */
+    WholeAnswer whole(QueryDefinition query, List<Answer> parts, Optional<SharedAnswerFilter> reader)
+            throws InterruptedException {
         requireSoundCut(query);
         if (!query.hasOuterSql()) {
             return new WholeAnswer(parts.getFirst(), false);
         }
         CompiledQuery known = compile(query);
-        return evaluator.answer(known, renewer.renew(known.plans(), parts));
+        List<Answer> renewed = renewer.renew(known.plans(), parts);
+        return reader.flatMap(filter -> filter.withoutHiddenSites(renewed)).orElse(null) instanceof List<Answer> own
+                ? evaluatorOfOwnRows.answer(known, own)
+                : evaluator.answer(known, renewed);
     }
 
     DerivedAnswers derived() {
