@@ -73,7 +73,7 @@ record SimulatedCustomer(Simulation simulation, Where condition, SharedAnswerFil
                         || own.unlisted().values().stream().allMatch(new Row.Bounded(null, null, null)::equals),
                 "%s gets the bounds of unlisted rows, %s",
                 condition.sql(),
-                own.unlisted());
+                String.valueOf(own.unlisted()));
         for (Row row : own.rows().page(0, own.rows().count())) {
             CUSTOMERS_SEE_ONLY_THEIR_ROWS.require(
                     whole.unlisted() == null || row.values().stream().noneMatch(SimulatedCustomer::mayShowCap),
