@@ -207,6 +207,7 @@
 - [Power cuts that lose unsynced writes](runs/power-cuts.md)
 - [Runs against the time limits](runs/time-limit-runs.md)
 - [Runs of the first releases](runs/runs-of-the-first-releases.md)
+- [Shared queries, tried as a customer](runs/shared-queries-as-a-customer.md)
 - [Six, twenty, sixty sites: what broke at each step](runs/sixty-sites.md)
 - [Sixty real sites, a third time](runs/sixty-sites-third-run.md)
 - [Sixty real sites, flooded, with a hub lost](runs/sixty-sites-again.md)
