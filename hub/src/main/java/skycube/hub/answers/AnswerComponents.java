@@ -100,8 +100,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         finals = new FinalAnswerStore(store, parts.capacity());
         this.windowStore = windowStore;
         SyncedWindows ledger = windowStore.synced();
-        sharedPlans =
-                new SharedPlans(parts.draft(), parts.store(), finals, ledger.siteNumbers(), workerPool.hubThread());
+        sharedPlans = new SharedPlans(parts.draft(), parts.store(), finals, ledger.siteNumbers(), workerPool);
         knowledge = new HubKnowledgeTracker(parts.draft(), links, claims.sent());
         var lossNotes = new CountedLossNotes(finals);
         publisher = new FinalPublisher(links, finals, claims);

@@ -16,6 +16,7 @@ import skycube.hub.model.HubThread;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
@@ -60,7 +61,11 @@ final class LegacyFinalsMigrationTest {
 
     private void startHub() {
         var plans = new SharedPlans(
-                Fleet.draft(LAYOUT, 1).founded(0), store, finals, new SiteNumbers(new HubThread()), new HubThread());
+                Fleet.draft(LAYOUT, 1).founded(0),
+                store,
+                finals,
+                new SiteNumbers(new HubThread()),
+                new WorkerPool(Runnable::run));
         plans.setMigration(new LegacyFinalsMigration(store, finals, (_, _) -> {})::copyTo);
         plans.update(List.of(), List.of(QUERY));
     }

@@ -23,7 +23,6 @@ import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubCapacity;
-import skycube.hub.model.HubThread;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
@@ -131,7 +130,11 @@ final class LegacyOpenWindowsMigrationTest {
         WindowStore windows = openWindows();
         Fleet fleet = Fleet.draft(LAYOUT, 1).founded(0);
         var plans = new SharedPlans(
-                fleet, store, new FinalAnswerStore(store), windows.synced().siteNumbers(), new HubThread());
+                fleet,
+                store,
+                new FinalAnswerStore(store),
+                windows.synced().siteNumbers(),
+                new WorkerPool(Runnable::run));
         plans.setMigration(
                 new LegacyFinalsMigration(
                         store,

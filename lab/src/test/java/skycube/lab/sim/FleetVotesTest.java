@@ -189,6 +189,8 @@ class FleetVotesTest {
     void aRemovalThatHasLostItsQuorumIsDecidedWithTheWriteOffs() {
         TwoHubs hubs = cluster(2);
         hubs.machine(WEST).kill();
+        // A site that has yet to notice would say that west runs, and the removal would rightly be refused.
+        hubs.run(10);
         motions.lose(VoteRequest.Fence.class);
         hubs.askToRemoveOtherAt(EAST);
         hubs.run(30);

@@ -68,7 +68,7 @@ class RestoredHubsTest {
     void aWriteOffThatFindsTheOtherHubDownSaysThatItMayStillTakeEffect() {
         hubs.machine(WEST).kill();
         bringBack("s0");
-        restartEastWith(TopologyEdits.withHubs(hubs.machine(EAST).file(), List.of("east")));
+        restartEastWith(hubs.machine(EAST).file());
 
         assertThat(writeOff("s2")).asString().contains("the other is out of reach", "stays noted");
     }

@@ -32,13 +32,13 @@ import skycube.hub.links.KnownViews;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.BundleIndex;
 import skycube.hub.model.DefinitionPeriod;
-import skycube.hub.model.HubThread;
 import skycube.hub.model.QueryHistories;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteNumbers;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.hub.model.WorkerPool;
 import skycube.sql.BundleMember;
 import skycube.sql.Plan;
 import skycube.wire.Feature;
@@ -51,6 +51,10 @@ import skycube.wire.QueryDefinition;
  * final.
  */
 public final class SharedPlans implements KnownViews {
+    /** Fewer are compiled sooner than the workers could be woken. */
+    private static final int MANY_QUERIES = 64;
+
+    private final WorkerPool workerPool;
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
     private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
 
@@ -93,8 +97,10 @@ public final class SharedPlans implements KnownViews {
     private Function<BundleMember, List<BundleIndex.Entry>> bundlesOf = _ -> List.of();
     private BiConsumer<LiveQueryState, Schema> migration = (_, _) -> {};
 
-    public SharedPlans(Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, HubThread thread) {
-        dueQueue = new DueQueue<>(thread);
+    public SharedPlans(
+            Fleet fleet, Store store, FinalAnswerStore finals, SiteNumbers siteNumbers, WorkerPool workerPool) {
+        this.workerPool = workerPool;
+        dueQueue = new DueQueue<>(workerPool.hubThread());
         this.siteNumbers = siteNumbers;
         selections = new SiteSelection.Pool(siteNumbers);
         this.fleet = fleet;
@@ -373,9 +379,8 @@ public final class SharedPlans implements KnownViews {
                 });
         Predicate<QueryDefinition> isNew = one -> !queries.containsKey(one.id()) && !unfit.containsKey(one.id());
         // Compiling the whole catalog on one thread would be half of a hub's start.
-        Iterator<Optional<Plan>> plans = added.parallelStream()
-                .map(one -> isNew.test(one) ? compile(one) : Optional.<Plan>empty())
-                .toList()
+        Iterator<Optional<Plan>> plans = (added.size() < MANY_QUERIES ? WorkerPool.NONE : workerPool)
+                .map(added, one -> isNew.test(one) ? compile(one) : Optional.<Plan>empty())
                 .iterator();
         for (QueryDefinition definition : added) {
             Optional<Plan> plan = plans.next();

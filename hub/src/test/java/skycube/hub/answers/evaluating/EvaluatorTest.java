@@ -31,7 +31,6 @@ import skycube.hub.links.LinkComponents;
 import skycube.hub.model.AnswerReply;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.HubDependencies;
-import skycube.hub.model.HubThread;
 import skycube.hub.model.WorkerPool;
 import skycube.hub.tails.TailFetcher;
 import skycube.sql.Plan;
@@ -94,7 +93,8 @@ final class EvaluatorTest {
         publisher = new FinalPublisher(links, finals, claims);
         var sitesFinder =
                 new WindowSitesFinder(windowStore.synced(), links.sites().keptFields());
-        var plans = new SharedPlans(fleet, store, finals, windowStore.synced().siteNumbers(), new HubThread());
+        var plans = new SharedPlans(
+                fleet, store, finals, windowStore.synced().siteNumbers(), new WorkerPool(Runnable::run));
         var tails = new TailFetcher(store, links.sites()::knownLog, links.tails(), Long.MAX_VALUE);
         builder = new LargeFinalBuilder(
                 tails,
