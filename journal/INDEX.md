@@ -192,6 +192,7 @@
 - [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
 - [An independent check of parked windows](runs/check-of-parking.md)
 - [An independent test of drains, reboots, wrong clocks and rules with a site away](runs/drains-reboots-clocks-and-absent-sites.md)
+- [An independent test of formulas, searches and the spill's checks](runs/formulas-searches-and-spill.md)
 - [An independent test of history, log formats and the catalog's quorum](runs/history-and-formats-independent-test.md)
 - [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
 - [Bundles, unread queries and the upgrade, tested from outside](runs/bundles-unread-and-upgrade-from-outside.md)
