@@ -14,6 +14,8 @@ Two hubs and two sites ran as processes, on three cores of a crowded machine, so
 - A query was replaced four times: by one that groups by an expression, one that swaps two names, one that is not shared, and itself.
 - Seven queries were polled by conditions on `domain`, `site` and `region` while a site was flooded on 5 kB/s. Each answer was recounted and checked against regress.
   A second run, after the fixes, changed hubs with `after` at each read, cut that site off from one hub, and killed the other.
+- Two windows differed only in 3,000 names of others. The finals of three queries were the same for the customer, but for positions and times.
+- An export, `system.queries`, `system.questions` and a stream of many queries showed nothing of others. Boards were tried only as a list, since no panel can name a standing query.
 
 ## What was wrong
 
