@@ -67,8 +67,12 @@ class RestoredHubsTest {
     @Test
     void aWriteOffThatFindsTheOtherHubDownSaysThatItMayStillTakeEffect() {
         hubs.machine(WEST).kill();
+        // East stops too, so it may lack finals that only west has, and the removal of west waits.
+        hubs.machine(EAST).kill();
         bringBack("s0");
-        restartEastWith(hubs.machine(EAST).file());
+        hubs.machine(EAST).setFile(TopologyEdits.withHubs(hubs.machine(EAST).file(), List.of("east")));
+        hubs.machine(EAST).start();
+        hubs.run(30);
 
         assertThat(writeOff("s2")).asString().contains("the other is out of reach", "stays noted");
     }

@@ -7,6 +7,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,22 @@ import org.jspecify.annotations.Nullable;
 public final class RpcClient implements Closeable {
     /** A connection that has owed a reply for this long may be dead without a sign. New calls then get a new one. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+
+    /**
+     * Starts the connections' threads. On Linux a thread inherits the priority of the one that starts it, and a caller may be
+     * a question's scan, whose priority is low. Batches share its connection.
+     */
+    private static final ThreadPoolExecutor STARTER = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("log-caller-starter").factory());
+
+    static {
+        STARTER.prestartCoreThread();
+    }
 
     private final PeerDialer dialer;
     private final ConnectionPurpose purpose;
@@ -41,7 +60,7 @@ public final class RpcClient implements Closeable {
         }
         current = new Connection();
         CompletableFuture<byte[]> reply = current.send(new NodeMessage(kind, calls++, request));
-        Thread.ofPlatform().daemon().name("log-caller").start(current::run);
+        STARTER.execute(Thread.ofPlatform().daemon().name("log-caller").unstarted(current::run)::start);
         return reply;
     }
 
