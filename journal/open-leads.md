@@ -22,14 +22,27 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | With three sites, a hub away and one site on 64 kbit/s, exact answers [lacked `final` for up to 37 s](runs/checks-after-the-known-losses.md). Every site must record a final then |
 | lab | `simulate --operators --seeds 8201727`: the judge probably counts a deletion's sites after one of them has lost its log |
 | tests | `bin/test --quick` took about 9 minutes on eight cores. Some 220 more tests are `@Slow` now, and it was not timed again |
-| history | An emptied hub copied all, a quarter and none of its archives in bulk in three tries, and the rest window by window. `keep: 400d` is echoed as `9600h`. The heading of `answers.NAME` names no drained site |
+| history | An emptied hub copied all, a quarter and none of its archives in bulk in three tries, and the rest window by window. |
 | history | Fifty readers at once took 5 to 9 s on three busy cores, where the aim is 2 s. No run was on a quiet machine. Results of outer SQL are stored twice |
-| hubs | Bundles halve the reports, where a fifth was hoped for: queries with another group column or a percentile stay alone. Syncing while evaluating, shared bounds and flat small views [are not built](decisions/hub-turn.md) |
+| hubs | Bundles halve the reports, where a fifth was hoped for: queries with another group column or a percentile stay alone. Shared bounds and flat small views [are not built](decisions/hub-turn.md) |
 | hubs | An unread listing whose groups are all large saves less than half. A reader of one row wakes a whole listing |
 | sites | A takeover takes 12.7 s, and 14.4 s in a flood, where the aims are 8 and 12. Its slowest receipt and the site's CPU [grew](decisions/failover.md) |
 | sites | Sliding queries of 60 slides had windows that were not final 20 s after the traffic, also before slides were shared |
 | alerts | `SkycubeProducerSilent` paged for 5 s at a drain's end, for a healthy shipper |
-| hubs | **A hub that restarts in a flood of 60 sites leaves answers over 85 s stale,** [in 0.3.0 too](runs/hub-killed-in-a-flood-at-60-sites.md). `RenewalQueue`'s pace is suspected |
+| hubs | **A hub that restarts in a flood** [recovers, but is 24 s stale at 60 sites and 57 s at 150](decisions/restart-in-a-flood.md). A new chain reloads all small listings, twins renew as a group, and `RenewalQueue` and the 50 kB floor are constants. Two rations of reports lost |
+| hubs | **The first minute at 150 sites was 20 s stale, where it had been 13.7 s,** [cause unknown](decisions/hub-under-load.md). 300 sites use only 6 of 8 cores. Each streamed revision of a long answer syncs a cursor file. The harsh mix and churn have not run |
+| hubs | On starved cores, a restarted hub was healthy before any site's new chain had arrived |
+| bytes | Not built: [distinct counts at their homes](decisions/distinct-counts.md), tails that windows share, and live frames first between the hubs. [Churn](decisions/catalog-differences.md) is 298 kB for 100, a bounded [`stddev`](decisions/same-keys.md) 514 for 500. The queries of the outside probe were not priced |
+| bytes | A listing of percentiles that shares its view with a rule, ranking or HAVING still sends every histogram. A trial reports a false `wrong` for a ranking by a percentile |
+| bytes | Pressed listings share few counts. At 70 kbit/s six were 18.8 s stale, for 16.0 before (one run each). A hub keeps up to 4.5 MiB more for a chain with such listings |
+| lab | The simulator does not fail when a hub refuses an undamaged frame, except under `--siblings`. Its queries over answers have no rule, and their judge missed a cache that was stale by two changes. Boards and followers' scans have no planted bug |
+| sites | [Searches](decisions/searches.md) were not timed at 120 million records or on a quiet machine. Without a spare core they still delay receipts. A spilled question holds up the next. Any thread that a question's thread starts inherits its low priority |
+| catalog | `query apply` of 10,000 files took 53 to 55 s with 128 requests at once, and was not timed with 512. A confirmation of a replacement that stays unsent for a whole window, at a hub that then loses its disk, could still be withdrawn (read from the code) |
+| alerts | A rule whose window is shortened fires until its last long window ends. A site's return revises each waiting window of each rule over answers on one core |
+| tokens | Each read of a shared query scans all its keys: 18 to 30 ms for 50,000 rows, for each revision of each customer's stream |
+| SQL | A standing `arg_min` of a column is 410 for expired minutes, where `arg_max` is answered. [`explain`](decisions/query-costs.md) missed a factor of two for 2 of 19 queries, and the console does not show its estimate |
+| console | A board's charts have not been seen with 300 sites, and their cost at a busy site is not measured. The console was not tried with a shared query |
+| tests | `ClusterTest`'s hand-over must finish two restarts within a window, and failed once at a load of 140. `SampleMaker` stores no bundle, archive, board, replacement, formula or query over answers |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,
