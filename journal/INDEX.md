@@ -206,6 +206,7 @@
 - [Ninety minutes under load and random faults](runs/soak.md)
 - [One table of rules, faults and pages](runs/pages-of-each-rule.md)
 - [Power cuts that lose unsynced writes](runs/power-cuts.md)
+- [Replacements, queries over answers and boards, tested from outside](runs/edits-and-derived-queries-from-outside.md)
 - [Runs against the time limits](runs/time-limit-runs.md)
 - [Runs of the first releases](runs/runs-of-the-first-releases.md)
 - [Shared queries, tried as a customer](runs/shared-queries-as-a-customer.md)

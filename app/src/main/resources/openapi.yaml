@@ -186,7 +186,7 @@ paths:
       description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB, or 40,000 replacements or 16 MiB whose windows are kept.
       parameters:
         - {name: replace, in: query, description: "A definition that differs, or whose lookup has a new version, is replaced from the next window on.", schema: {type: boolean}}
-        - {name: dry_run, in: query, description: It only checks the definition and the room for it., schema: {type: boolean}}
+        - {name: dry_run, in: query, description: It only checks the definition and its readers and the room for it., schema: {type: boolean}}
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200": {$ref: "#/components/responses/Query"}

@@ -35,7 +35,7 @@ public record WindowCoverageSum(
                 List.of());
     }
 
-    /** A site is covered up to its furthest position in any window, and is complete if it is so in all. It is drained if no window needs it. */
+    /** See {@link Coverage#plus}. A site is drained if no window needs it. */
     public WindowCoverageSum plus(WindowCoverageSum other) {
         List<Coverage> covered = Coverage.sum(sites, other.sites);
         List<String> lacking = union(missing, other.missing);

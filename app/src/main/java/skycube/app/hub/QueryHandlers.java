@@ -63,6 +63,7 @@ record QueryHandlers(
         Predicate<QueryDefinition> mayReplace = holder -> replaces && mayReplace(grant, holder);
         QueryRequest request = written.withCut(prepare(written, scope, replaces).stored());
         if (isTrue(call, "dry_run")) {
+            new QueryDependencies(hubCaller, standing).check(request, mayReplace);
             Optional<String> refusal = hubCaller.ask((hub, _) -> hub.lackOfRoom(request, mayReplace));
             refusal.ifPresent(detail -> {
                 throw catalogFull(detail);

@@ -43,9 +43,14 @@ final class CatalogQuorum {
     /** A large lookup takes long to cross a thin link, so other writes do not share its round. */
     private enum Kind {
         READ,
+        READ_EVERY_SITE,
         WRITE,
         WRITE_WITH_LOOKUP,
-        PROPOSAL
+        PROPOSAL;
+
+        boolean reads() {
+            return this == READ || this == READ_EVERY_SITE;
+        }
     }
 
     private final LinkComponents links;
@@ -72,6 +77,10 @@ final class CatalogQuorum {
     /** Returns a condition that holds once this hub has every change that was acknowledged before now. */
     BooleanSupplier read(long deadline) {
         return join(Kind.READ, List.of(), deadline)::isDone;
+    }
+
+    BooleanSupplier readEverySite(long deadline) {
+        return join(Kind.READ_EVERY_SITE, List.of(), deadline)::isDone;
     }
 
     /** Returns a condition that holds once those entries of this hub's catalog may be acknowledged. */
@@ -120,7 +129,7 @@ final class CatalogQuorum {
                 if (!round.advance(now)) {
                     underWay.add(round);
                 }
-                if (round.kind != Kind.READ) {
+                if (!round.kind.reads()) {
                     links.connections().offerNewsAtOnce();
                 }
             }
@@ -190,7 +199,7 @@ final class CatalogQuorum {
             for (String site : voters()) {
                 awaited.put(
                         site,
-                        kind == Kind.READ
+                        kind.reads()
                                 ? links.syncs().pull(site, request)
                                 : links.syncs().push(site, entries));
             }
@@ -202,9 +211,9 @@ final class CatalogQuorum {
             awaited.entrySet()
                     .removeIf(site -> counts(site.getKey(), site.getValue(), now) && counted.add(site.getKey()));
             boolean hasOtherHub = otherHub.isDone(now);
-            isDone = fleet.voters().isEmpty() && kind != Kind.READ
+            isDone = fleet.voters().isEmpty() && !kind.reads()
                     ? entries.stream().allMatch(links.catalogs()::isStoredElsewhere)
-                    : isEnough(counted.size(), hasOtherHub);
+                    : isEnough(counted.size(), hasOtherHub) && (kind != Kind.READ_EVERY_SITE || awaited.isEmpty());
             if (isDone && kind == Kind.PROPOSAL) {
                 boolean knowsClaims = isEnough(counted.size(), false);
                 claimedBefore = knowsClaims ? claimsOfProposals.heard().with(fleet.claims()) : ANY_CLAIMS;

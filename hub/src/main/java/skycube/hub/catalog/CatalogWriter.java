@@ -195,6 +195,11 @@ public final class CatalogWriter {
         });
     }
 
+    /** The same, with the changes that any one site has, though they were never acknowledged. */
+    CompletableFuture<Boolean> awaitEverySite(long deadline) {
+        return waits.await(quorum.readEverySite(deadline), deadline);
+    }
+
     /** The same for a one-time question, which does not wait for a quorum that is out of reach. */
     public CompletableFuture<Boolean> awaitChangesIfInReach(long waitMillis, Now now) {
         return quorum.isInReach(now)

@@ -5,6 +5,7 @@ import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import skycube.cube.Now;
@@ -27,6 +28,9 @@ import skycube.wire.vote.FinalWindowClaims;
  * <p>A proposal may be confirmed only if no hub has made one of its windows final under an earlier definition. A hub that knows of it makes
  * no such final, and once a quorum has it, no hub is granted a claim without learning of it. So only the hub that did not propose it can have made
  * one, under an earlier claim. That hub goes by its own finals. The proposer goes by the claims, and waits for that hub if they reach too far.
+ *
+ * <p>A hub that may have lost its disk since the proposal knows neither what it made final nor what it decided. So the other hub then decides alone,
+ * by the claims, and looks for a confirmation at every site before it withdraws. If both may have, that falls to the first by name.
  */
 public final class ReplacementManager {
     private static final long TIDY_MILLIS = 10_000;
@@ -37,6 +41,7 @@ public final class ReplacementManager {
     private final LinkComponents links;
     private final SharedPlans plans;
     private final SentClaims sentClaims;
+    private final DerivedFinalClaims derivedFinals;
 
     /** By the id of each proposal, the elapsed time of the next try to decide it. */
     private final Map<Long, Long> proposals = new TreeMap<>();
@@ -50,7 +55,9 @@ public final class ReplacementManager {
             CatalogWriter writer,
             LinkComponents links,
             SharedPlans plans,
-            SentClaims sentClaims) {
+            SentClaims sentClaims,
+            DerivedFinalClaims derivedFinals) {
+        this.derivedFinals = derivedFinals;
         this.self = self;
         this.catalogStore = catalogStore;
         this.writer = writer;
@@ -92,17 +99,14 @@ public final class ReplacementManager {
                 history.first().id(), Math.max(1, generation), firstUntil, self, sentClaims.claimant(), Stage.PROPOSED);
     }
 
-    /** Whether this hub has made, copied or given up one of the query's windows from that start on. A derived one may be final at its end. */
+    /** Whether this hub has made, copied or given up one of the query's windows from that start on, or has a final that reads one. */
     boolean hasOutcomeFrom(QueryHistory history, long start) {
         long newest = Math.max(links.sites().time().sealed(), sentClaims.all().latestEnd());
-        return history.periods().stream()
-                .filter(period -> period.until() > start)
-                .map(DefinitionPeriod::definition)
-                .anyMatch(definition -> definition.isDerived()
-                        ? definition.windows().startingFrom(start).first()
-                                        + definition.windows().length()
-                                <= writer.time()
-                        : plans.partsOf(definition).anyMatch(part -> part.hasOutcomeFrom(start, newest)));
+        return derivedFinals.hasFinalFrom(history.first().id(), start)
+                || history.periods().stream()
+                        .filter(period -> period.until() > start)
+                        .flatMap(period -> plans.partsOf(period.definition()))
+                        .anyMatch(part -> part.hasOutcomeFrom(start, newest));
     }
 
     /** Returns the deadline. */
@@ -124,14 +128,26 @@ public final class ReplacementManager {
                 .allMatch(claim -> claim.getValue().end() <= from
                         || claim.getKey() == sentClaims.claimant()
                         || claim.getKey() == replacement.claimant());
-        boolean isProposer = replacement.hub().equals(self);
-        boolean hasAllOwnFinals = writer.unaskedBefore() < proposal.createdAt();
+        Optional<String> peer = links.peer().name();
+        boolean isIntact = writer.unaskedBefore() < proposal.createdAt();
+        boolean decidesAlone = peer.isEmpty()
+                || (links.membership().diskLosses().atOtherHub() >= proposal.createdAt()
+                        && (isIntact || self.compareTo(peer.get()) < 0));
+        // A hub that makes a proposal just after its start may date that start a little later.
+        if (!isIntact && !decidesAlone && replacement.claimant() != sentClaims.claimant()) {
+            return;
+        }
+        // Only a proposer that is heard, or removed, cannot have lost its disk and then made finals unaware of its
+        // proposal.
+        boolean isOnlyWitness = isIntact
+                && !replacement.hub().equals(self)
+                && (peer.isEmpty() || (links.hasPeersCatalog() && !decidesAlone));
         boolean isTooLate = hasOutcomeFrom(history, from);
-        if (!isTooLate && (areClaimsHarmless || (!isProposer && hasAllOwnFinals))) {
+        if (!isTooLate && (areClaimsHarmless || isOnlyWitness)) {
             writer.learn(List.of(proposal.at(Stage.CONFIRMED)));
-        } else if (isTooLate || !isProposer || links.peer().name().isEmpty()) {
+        } else if (isTooLate || decidesAlone) {
             // It may have been confirmed long ago, and have come from a site that has not heard of that.
-            var _ = writer.awaitChanges(deadline)
+            var _ = (isTooLate ? writer.awaitChanges(deadline) : writer.awaitEverySite(deadline))
                     .thenAccept(isCurrent ->
                             writer.remove(isCurrent && isProposed(proposal.id()) ? List.of(proposal) : List.of()));
         }
@@ -156,6 +172,7 @@ public final class ReplacementManager {
             }
         }
         writer.learn(changes);
+        derivedFinals.forgetDeletedQueries();
     }
 
     private boolean isDeleted(long id) {

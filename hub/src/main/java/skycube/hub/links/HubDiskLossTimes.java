@@ -58,6 +58,10 @@ public final class HubDiskLossTimes {
         return own;
     }
 
+    public long atOtherHub() {
+        return otherHubs;
+    }
+
     /** The write of the fleet that follows makes the note last. */
     public void onDiskFoundOld(long time) {
         save(wasCurrentAtStart ? time : own, otherHubs);

@@ -231,11 +231,15 @@ public record Answer(
             return sum;
         }
 
-        /** The site is covered up to its furthest position, is complete if it is so in both, and has the marks of both. */
+        /** The site is covered as far as in both, is complete if it is so in both, and has the marks of both. A complete window lacks no batch. */
         public Coverage plus(Coverage other) {
             return new Coverage(
                     site,
-                    Math.max(through, other.through),
+                    complete && other.complete
+                            ? Math.max(through, other.through)
+                            : Math.min(
+                                    complete ? Long.MAX_VALUE : through,
+                                    other.complete ? Long.MAX_VALUE : other.through),
                     complete && other.complete,
                     late + other.late,
                     other.degradedBy.isEmpty()

@@ -35,6 +35,7 @@ public enum StoreTable {
     FINALS_RECOVERY('R'),
     LOST_FINALS('g'),
     SENT_CLAIMS('K'),
+    DERIVED_FINALS('^'),
 
     // Alerts.
     ALERT_RULES('y'),

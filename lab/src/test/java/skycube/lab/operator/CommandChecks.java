@@ -312,6 +312,21 @@ abstract class CommandChecks {
     }
 
     @Test
+    void aDryRunRefusesAnEditThatDropsAColumnWhichAnotherQueryReads(@TempDir Path folder) throws Exception {
+        Files.writeString(folder.resolve("calls.yaml"), "sql: SELECT count(*) AS n FROM requests");
+        Files.writeString(folder.resolve("calls_sum.yaml"), "sql: SELECT sum(n) FROM answers.calls");
+        assertThat(run("query", "apply", folder.toString()).exitCode()).isZero();
+        Files.writeString(folder.resolve("calls.yaml"), "sql: SELECT count(*) AS m FROM requests");
+
+        var dry = run("query", "apply", folder.toString(), "--replace", "--dry-run");
+
+        assertThat(run("query", "rm", "calls_sum").exitCode()).isZero();
+        assertThat(run("query", "rm", "calls").exitCode()).isZero();
+        assertThat(dry.exitCode()).isEqualTo(CommandFailure.REFUSED);
+        assertThat(dry.err()).contains("reads the column \"n\"");
+    }
+
+    @Test
     void aLookupsNewVersionReplacesAQueryThatFollowsItAndAnotherOnceItIsApplied(@TempDir Path folder) throws Exception {
         NodeHttpClient east = stage.hub("east");
         String definition = "sql: SELECT max(label) AS label FROM requests, editions\nwindow: 5s\n";

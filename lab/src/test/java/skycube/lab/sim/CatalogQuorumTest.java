@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.LostMessages.hasEntries;
 import static skycube.lab.sim.TwoHubs.COUNT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
@@ -14,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -38,11 +38,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
 import skycube.testing.Slow;
 import skycube.wire.CatalogMessage;
-import skycube.wire.Connection;
-import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
-import skycube.wire.Message;
-import skycube.wire.MessageCodec;
 import skycube.wire.VoteRequest;
 
 /** A change of the catalog is acknowledged once a quorum of the sites has it, and a change of the fleet then cannot miss it. */
@@ -340,30 +336,5 @@ class CatalogQuorumTest {
 
     private static ChangeOutcome writeOff(TwoHubs hubs, String site) {
         return hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(20), now));
-    }
-
-    /** Keeps some messages from every node, by their sender and their kind. */
-    private static final class LostMessages implements TestHooks {
-        private BiPredicate<String, Message> isLost = (_, _) -> false;
-
-        void lose(BiPredicate<String, Message> those) {
-            isLost = those;
-        }
-
-        @Override
-        public Endpoint endpoint(Endpoint real) {
-            return Tampering.around(
-                    Endpoint.class,
-                    real,
-                    "onMessage",
-                    (arguments, deliver) ->
-                            isLost.test(((Connection) arguments[0]).peer(), MessageCodec.decode((byte[]) arguments[1]))
-                                    ? null
-                                    : deliver.get());
-        }
-    }
-
-    private static boolean hasEntries(Message message) {
-        return message instanceof CatalogMessage.Definitions || message instanceof CatalogMessage.Differences;
     }
 }

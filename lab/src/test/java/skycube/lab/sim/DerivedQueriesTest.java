@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerReply;
@@ -29,9 +30,11 @@ import skycube.lab.sim.world.TestHooks;
 import skycube.outer.UnansweredException;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 import skycube.wire.QueryOptions;
+import skycube.wire.Replacement.Stage;
 
 /** Standing queries over answers, through the changes of their sources and of the fleet. */
 class DerivedQueriesTest {
@@ -268,6 +271,141 @@ class DerivedQueriesTest {
 
         assertThat(client(EAST).read("sums", at(70), null).isFinal()).isTrue();
         assertThat(client(WEST).read("sums", at(70), null).isFinal()).isFalse();
+    }
+
+    /** A rule's new windows do not wait for the end of its present one, so the edit of the source gives the reader more rows at once. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sums", "health"})
+    @Slow
+    void aHubThatHearsOnlyASiteWithoutTheReplacementMakesNoFinalThatItWouldChange(String replaced) throws Exception {
+        client(EAST).register(hourly("health", HEALTH), false);
+        put("sums", SUMS);
+        hubs.runUntil(40);
+        hubs.cut(WEST, "east", "s0", "s1");
+        hubs.cut(EAST, "s2");
+        hubs.run(20);
+        QueryRequest edit = replaced.equals("sums")
+                ? request("sums", "SELECT count(*) FROM answers.health")
+                : rule("health", HEALTH);
+        assertThat(succeeds(client(EAST), edit, true)).isTrue();
+        hubs.runUntil(130);
+
+        assertThat(client(WEST).read("sums", at(100), null).isFinal()).isFalse();
+        hubs.join("east", "s2");
+        hubs.reconnect(WEST);
+        assertThat(client(WEST).read("sums", at(100), null))
+                .matches(Answer::isFinal)
+                .extracting(DerivedQueriesTest::valuesOf)
+                .isNotEqualTo(List.of())
+                .isEqualTo(valuesOf(client(EAST).read("sums", at(100), null)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sums", "health"})
+    @Slow
+    void aProposalThatArrivesAfterAReadersFinalsAtTheOtherHubIsWithdrawn(String replaced) throws Exception {
+        client(EAST).register(hourly("health", HEALTH), false);
+        put("sums", SUMS);
+        List<Answer> followed = client(WEST).follow("sums");
+        hubs.runUntil(32);
+        hubs.cutOffOnceItHas(EAST, Stage.PROPOSED);
+        QueryRequest edit = replaced.equals("sums")
+                ? request("sums", "SELECT count(*) FROM answers.health")
+                : rule("health", HEALTH);
+        assertThat(succeeds(client(EAST), edit, true)).isFalse();
+        hubs.runUntil(100);
+        assertThat(followed)
+                .anyMatch(answer -> answer.isFinal() && answer.window().start() == at(70));
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.reconnect(EAST);
+        hubs.run(30);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(client(hub).read("sums", at(70), null))
+                    .matches(Answer::isFinal)
+                    .extracting(DerivedQueriesTest::valuesOf)
+                    .isEqualTo(List.of());
+        }
+    }
+
+    @Test
+    @Slow
+    void aHubThatWasDownDoesNotWithdrawAReadersReplacementThatTheOtherHasConfirmed() throws Exception {
+        put("health", HEALTH);
+        put("sums", SUMS);
+        hubs.runUntil(32);
+        hubs.machine(WEST).kill();
+        hubs.cutOffOnceItHas(EAST, Stage.CONFIRMED);
+        succeeds(client(EAST), request("sums", "SELECT count(*) AS edited FROM answers.health"), true);
+        hubs.runUntil(70);
+        hubs.machine(WEST).start();
+        hubs.run(60);
+
+        assertThat(client(WEST).read("sums", at(50), null).columns()).containsExactly("edited");
+    }
+
+    @Test
+    @Slow
+    void aSiteIsNotCoveredFurtherThanInAnOlderWindowThatAwaitsItsBackfill() throws Exception {
+        put("health", HEALTH);
+        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        hubs.runUntil(45);
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(200);
+        hubs.join("s1", "east", "west");
+        int lagging = 0;
+        while (!siteIn(client(EAST).read("health", at(40), null), "s1").complete()) {
+            hubs.world().timeline().runFor(50);
+            Answer total = client(EAST).read("total", at(200), null);
+            Answer asked = client(EAST).askOnce("SELECT sum(hits) FROM answers.health", new Span(at(0), at(210)));
+            Answer.Coverage oldest = siteIn(client(EAST).read("health", at(40), null), "s1");
+            if (!oldest.complete()) {
+                assertThat(siteIn(total, "s1").through()).isLessThanOrEqualTo(oldest.through());
+                assertThat(siteIn(asked, "s1").through()).isLessThanOrEqualTo(oldest.through());
+                lagging += client(EAST).read("health", at(200), null).missing().isEmpty() ? 1 : 0;
+            }
+        }
+        assertThat(lagging).as("reads amid the backfill").isPositive();
+    }
+
+    @Test
+    @KnownBug(
+            value = "a window that lacks a site altogether does not lower its through",
+            failsWith = "records that seem covered")
+    @Slow
+    void aSiteIsNotCoveredWhileAWindowLacksItAltogether() throws Exception {
+        hubs.runUntil(200);
+        hubs.separate("s1", "east", "west");
+        hubs.run(20);
+        put("health", HEALTH);
+        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        hubs.runUntil(228);
+        hubs.join("s1", "east", "west");
+        hubs.runWhile(() -> LongStream.rangeClosed(0, 22)
+                .allMatch(window ->
+                        hubs.answer(EAST, "health", 10 * (int) window).sites().size() < 3));
+
+        Answer total = client(EAST).read("total", at(220), null);
+
+        for (int second = 0; second <= 220; second += 10) {
+            Answer read = hubs.answer(EAST, "health", second);
+            if (read.sites().size() < 3) {
+                assertThat(total.missing()).contains("s1");
+                assertThat(hubs.producer(1)
+                                .history()
+                                .hits(read.window(), siteIn(total, "s1").through()))
+                        .as("records that seem covered")
+                        .isEmpty();
+            }
+        }
+    }
+
+    private static Answer.Coverage siteIn(Answer answer, String name) {
+        return answer.sites().stream()
+                .filter(site -> site.site().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

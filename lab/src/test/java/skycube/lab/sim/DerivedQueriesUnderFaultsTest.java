@@ -41,6 +41,10 @@ class DerivedQueriesUnderFaultsTest {
     private final Map<DerivedQueryModel, DerivedQueryJudge> judges = new EnumMap<>(DerivedQueryModel.class);
     private final Map<Sequence, Answer> newest = new HashMap<>();
     private final List<Stream> streams = new ArrayList<>();
+
+    /** By client, what its stream of the source has shown. */
+    private final Map<SimulatedSqlClient, List<Answer>> streamed = new HashMap<>();
+
     private Simulation simulation;
     private SplittableRandom random;
     private boolean isBounded;
@@ -131,13 +135,28 @@ class DerivedQueriesUnderFaultsTest {
         var sequence = new Sequence(
                 model, start, hub, simulation.world().hubs().get(hub).disksLost());
 
+        // Reading the source changes it, which refreshes a stale cache. So the first answer is judged by the stream
+        // alone.
+        List<Answer> shown = List.copyOf(streamed.computeIfAbsent(client, it -> it.follow("source")));
+        Answer unprompted = client.read(model.queryName(), start, null);
         List<Answer> before = sourcesOf(model, start, client);
+        judges.get(model).checkTruth(unprompted, newestOf(before, shown), before);
         Answer answer = client.read(model.queryName(), start, null);
         judges.get(model).checkTruth(answer, before, sourcesOf(model, start, client));
+        judges.get(model).checkNoRegress(unprompted, answer);
         if (newest.put(sequence, answer) instanceof Answer earlier) {
             judges.get(model).checkNoRegress(earlier, answer);
         }
         return answer;
+    }
+
+    /** For each of those answers' windows that was shown, the last that was. */
+    private static List<Answer> newestOf(List<Answer> windows, List<Answer> shown) {
+        return windows.stream()
+                .flatMap(one -> shown.reversed().stream()
+                        .filter(other -> other.window().equals(one.window()))
+                        .limit(1))
+                .toList();
     }
 
     private List<Answer> sourcesOf(DerivedQueryModel model, long start, SimulatedSqlClient client)

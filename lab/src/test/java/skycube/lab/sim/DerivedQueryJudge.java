@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.SiteReceiptHistory;
 import skycube.sql.Row;
@@ -29,7 +31,8 @@ final class DerivedQueryJudge {
         if (answer.isFinal()) {
             assertThat(after).as("the sources of %s", answer).allMatch(Answer::isFinal);
         }
-        if (!hasOneHistory(answer) || !writtenOff(before).equals(writtenOff(after.subList(0, before.size())))) {
+        if (!hasOneHistory(answer)
+                || !writtenOff(after).entrySet().containsAll(writtenOff(before).entrySet())) {
             return;
         }
         Map<String, long[]> least = truthOf(answer, before);
@@ -97,8 +100,8 @@ final class DerivedQueryJudge {
         return rows;
     }
 
-    private static List<List<String>> writtenOff(List<Answer> sources) {
-        return sources.stream().map(Answer::writtenOff).toList();
+    private static Map<Span, List<String>> writtenOff(List<Answer> sources) {
+        return sources.stream().collect(Collectors.toMap(Answer::window, Answer::writtenOff));
     }
 
     private static long lowOf(Row.Value value) {

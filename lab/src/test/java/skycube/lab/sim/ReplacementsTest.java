@@ -29,6 +29,7 @@ import skycube.site.uplink.Uplink;
 import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 import skycube.wire.QueryOptions;
+import skycube.wire.Replacement.Stage;
 import skycube.wire.VoteReply;
 import skycube.wire.vote.FinalWindowClaims;
 
@@ -108,6 +109,57 @@ class ReplacementsTest {
 
         assertThat(describe(hubs.answer(WEST, "all", 35))).isEqualTo("35-40 total");
         assertThat(hubs.isFinal(WEST, "all", 35)).isTrue();
+    }
+
+    @Test
+    void anEmptiedHubDoesNotWithdrawWhatTheProposerHasConfirmed() {
+        var losses = new LostMessages();
+        hubs = new TwoHubs(losses);
+        hubs.put(EAST, "other", "SELECT max(bytes) FROM requests");
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(32);
+        hubs.machine(WEST).kill();
+        hubs.cutOffOnceItHas(EAST, Stage.CONFIRMED);
+        replace(EAST, request(BYTES, 5));
+        hubs.machine(WEST).start();
+        // West's own confirmation is lost with its disk, and only its later claims are left.
+        losses.lose((from, message) -> from.equals("west") && LostMessages.hasEntries(message));
+        hubs.run(40);
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        losses.lose((_, _) -> false);
+        hubs.run(60);
+
+        assertThat(historyAt(WEST).entries()).hasSize(2);
+        hubs.reconnect(EAST);
+        assertThat(finalsAt(WEST, 35, 40)).containsExactly("35-40 total").isEqualTo(finalsAt(EAST, 35, 40));
+    }
+
+    @Test
+    void aProposalIsNotConfirmedOverTheFinalsOfItsEmptiedProposer() {
+        hubs.runUntil(32);
+        var isCut = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, _, _) -> {
+            if (!isCut.get() && historyAt(EAST).entries().size() > 1) {
+                isCut.set(true);
+                hubs.cut(EAST, "s0", "s1", "s2");
+                hubs.cut(WEST, "s0", "s1", "s2");
+            }
+        });
+        replace(EAST, request(BYTES, 5));
+        assertThat(historyAt(WEST).proposals()).hasSize(1);
+        hubs.cut(EAST, "west");
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.run(60);
+        assertThat(finalsAt(EAST, 35, 40)).containsExactly("35-40 n");
+
+        hubs.cut(EAST, "s0", "s1", "s2");
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.run(60);
+        assertThat(finalsAt(WEST, 35, 40)).doesNotContain("35-40 total");
+        hubs.reconnect(EAST);
+        assertThat(historyAt(WEST).entries()).hasSize(1);
+        assertThat(finalsAt(WEST, 35, 40)).containsExactly("35-40 n");
     }
 
     @Test
@@ -223,15 +275,7 @@ class ReplacementsTest {
     /** East is cut off just as it has proposed. It first comes back to the sites alone, and then to west. */
     private static List<String> finalsAfterALateProposal(TwoHubs hubs) {
         hubs.runUntil(32);
-        var isCut = new AtomicBoolean();
-        hubs.world().network().addTap((_, _, _, _) -> {
-            if (!isCut.get()
-                    && hubs.hub(EAST).histories().all().stream()
-                            .anyMatch(query -> query.entries().size() > 1)) {
-                isCut.set(true);
-                hubs.cutOff(EAST);
-            }
-        });
+        hubs.cutOffOnceItHas(EAST, Stage.PROPOSED);
         RegistrationResult reply = hubs.call(EAST, (hub, now) -> propose(hub, request(BYTES, 5), now));
         assertThat(reply).isInstanceOf(RegistrationResult.Unconfirmed.class);
         hubs.runUntil(80);

@@ -34,6 +34,7 @@ import skycube.lab.sim.world.TestHooks;
 import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.lab.sim.world.World;
 import skycube.wire.ClusterLayout;
+import skycube.wire.Replacement.Stage;
 
 /** A simulated cluster with light traffic, whose hubs a test calls step by step. */
 final class TwoHubs {
@@ -305,6 +306,19 @@ final class TwoHubs {
         assertThat(reply).isEqualTo(DeletionResult.UNCONFIRMED);
         assertThat(hub(EAST).definition(name)).isEmpty();
         assertThat(hub(WEST).definition(name)).isPresent();
+    }
+
+    /** Cuts the hub off just before its first replacement at that stage would leave it. */
+    void cutOffOnceItHas(int hub, Stage stage) {
+        var isCut = new AtomicBoolean();
+        world.network().addTap((_, _, _, _) -> {
+            if (!isCut.get()
+                    && hub(hub).histories().all().stream()
+                            .anyMatch(query -> query.entries().getLast().isAt(stage))) {
+                isCut.set(true);
+                cutOff(hub);
+            }
+        });
     }
 
     void cutOff(int hub) {

@@ -31,7 +31,7 @@ import skycube.wire.QueryDefinition;
 
 /**
  * The answers of derived queries. All the windows that one of them reads count as its only part, from which the {@link OuterEvaluator} makes
- * the whole. A final follows from the sources' finals alone, so each hub makes its own. It is safe for any thread.
+ * the whole. A final follows from the sources' finals alone, so each hub makes its own, once no replacement can change it. It is safe for any thread.
  */
 final class DerivedAnswers {
     private final HubThreadCaller hub;
@@ -119,11 +119,13 @@ final class DerivedAnswers {
             try (var _ = evaluator.timer(query)) {
                 read = sources.read(cut, window, state, tables);
             }
-            boolean isFinal = read.all().isFinal() && window.end() <= state.endedBy() && start < period.contestedFrom();
+            boolean isReady = read.all().isFinal() && window.end() <= state.endedBy();
+            boolean isFinal =
+                    isReady && hub.await(0, (it, now) -> it.claimDerivedFinal(query, window, state.histories(), now));
             if (onlyFinal && !isFinal) {
                 return Optional.empty();
             }
-            Answer part = partOf(window, read, tables, isFinal, state.endedBy(), after);
+            Answer part = partOf(window, read, tables, isReady, isFinal, state.endedBy(), after);
             Answer whole = evaluator.answer(compiled, List.of(part)).answer();
             if (isFinal) {
                 store(compiled, whole, period.keep(state.finalsKeptMillis()));
@@ -166,6 +168,7 @@ final class DerivedAnswers {
             Span window,
             SourceReader.Summaries read,
             SourceTables tables,
+            boolean isReady,
             boolean isFinal,
             long endedBy,
             @Nullable DerivedRevision after) {
@@ -192,8 +195,19 @@ final class DerivedAnswers {
         var revision = isFinal
                 ? DerivedRevision.ofFinal(window)
                 : new DerivedRevision(
-                        window.start(), process, tables.fingerprint().orElseThrow(), sites);
-        if (after != null && !isFinal && !revision.follows(after, all)) {
+                        window.start(),
+                        process,
+                        tables.fingerprint().orElseThrow(),
+                        isReady || all.awaitsClaim(),
+                        sites.stream()
+                                .map(site -> new DerivedRevision.Site(
+                                        site.site(),
+                                        site.through(),
+                                        all.furthestThrough().getOrDefault(site.site(), site.through())
+                                                - site.through(),
+                                        site.complete()))
+                                .toList());
+        if (after != null && !isFinal && !revision.follows(after, sites, all)) {
             throw new UnansweredException(Reason.NOT_YET, StandingAnswerService.BEHIND_REVISION);
         }
         return new Answer(

@@ -256,7 +256,9 @@ final class DerivedFollower {
         boolean hasEndedAtHub = hasEnded && (window.wasEnded || start + coming.length() <= hub.ask(Hub::endedBy));
         try {
             Answer answer = answers.answer(query, start, after != null && after.start() == start ? after : null);
-            window.isDue = false;
+            window.isDue = DerivedRevision.of(answer)
+                    .filter(DerivedRevision::awaitsClaim)
+                    .isPresent();
             window.wasEnded = hasEndedAtHub;
             return send(answer);
         } catch (UnansweredException e) {

@@ -3,7 +3,7 @@ package skycube.outer.hub;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -13,22 +13,34 @@ import skycube.cube.Span;
 import skycube.hub.model.Answer;
 
 /**
- * The revision of a derived query's answer. It cannot list those of thousands of windows, so it has only how far each site is covered in any of them.
+ * The revision of a derived query's answer. It cannot list those of thousands of windows, so it has only how far each site is covered in all of them, and in any.
  *
  * <pre>
- * MARK, and in base64:  start process:8 rows:8 sites
- * sites                 a list, each with its name, its position, and whether it is complete
+ * MARK, and in base64:  start process:8 rows:8 awaitsClaim sites
+ * sites                 a list, each with its name, its position, how much further it is in any window, and whether it is complete
  * </pre>
  *
  * @param process tells the run of the hub that made it. It is 0 in a final answer, which has nothing else
  * @param rows a digest of the rows that it was made from
+ * @param awaitsClaim whether it can become final without any change of the windows over the records, so that it must be read again
  */
-record DerivedRevision(long start, long process, long rows, List<Answer.Coverage> sites) {
+record DerivedRevision(long start, long process, long rows, boolean awaitsClaim, List<Site> sites) {
+    record Site(String name, long through, long ahead, boolean isComplete) {
+        long furthest() {
+            return through + ahead;
+        }
+    }
+
     /** No other revision has this character. */
     private static final String MARK = "~~";
 
     static DerivedRevision ofFinal(Span window) {
-        return new DerivedRevision(window.start(), 0, 0, List.of());
+        return new DerivedRevision(window.start(), 0, 0, false, List.of());
+    }
+
+    /** It is empty unless that is a derived query's answer. */
+    static Optional<DerivedRevision> of(Answer answer) {
+        return Optional.of(answer.revision()).filter(DerivedRevision::isOne).map(DerivedRevision::parse);
     }
 
     static boolean isOne(@Nullable String text) {
@@ -43,15 +55,21 @@ record DerivedRevision(long start, long process, long rows, List<Answer.Coverage
                     in.signed(),
                     in.fixed(),
                     in.fixed(),
-                    in.list(() -> new Answer.Coverage(in.text(), in.varint(), in.flag(), 0, Set.of())));
+                    in.flag(),
+                    in.list(() -> new Site(in.text(), in.varint(), in.varint(), in.flag())));
         } catch (CorruptException | IllegalArgumentException e) {
             throw new IllegalArgumentException("that is not the revision of an answer of this query", e);
         }
     }
 
     String text() {
-        var out = new ByteWriter().signed(start).fixed(process).fixed(rows);
-        out.list(sites, site -> out.text(site.site()).varint(site.through()).flag(site.complete()));
+        var out = new ByteWriter().signed(start).fixed(process).fixed(rows).flag(awaitsClaim);
+        out.list(
+                sites,
+                site -> out.text(site.name)
+                        .varint(site.through)
+                        .varint(site.ahead)
+                        .flag(site.isComplete));
         return MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
@@ -59,22 +77,19 @@ record DerivedRevision(long start, long process, long rows, List<Answer.Coverage
      * Whether an open answer of this revision cannot regress from one of the other. One process never lets a source's windows regress. Any other
      * must cover each site, in every window, as far as the other did in any, and be exact or have the same rows.
      */
-    boolean follows(DerivedRevision other, WindowsSummary windows) {
+    boolean follows(DerivedRevision other, List<Answer.Coverage> covered, WindowsSummary windows) {
         if (other.process == 0 || other.process == process) {
             return other.process == process;
         }
         Map<String, Answer.Coverage> own =
-                sites.stream().collect(Collectors.toMap(Answer.Coverage::site, site -> site));
+                covered.stream().collect(Collectors.toMap(Answer.Coverage::site, site -> site));
         return (windows.coverage().isExact() || rows == other.rows)
                 && other.sites.stream()
-                        .allMatch(seen -> own.get(seen.site()) instanceof Answer.Coverage site
+                        .allMatch(seen -> own.get(seen.name) instanceof Answer.Coverage site
                                 ? site.dataLoss()
-                                        || (Math.min(
-                                                                site.through(),
-                                                                windows.leastThrough()
-                                                                        .getOrDefault(site.site(), Long.MAX_VALUE))
-                                                        >= seen.through()
-                                                && (site.complete() || !seen.complete()))
-                                : windows.coverage().writtenOff().contains(seen.site()));
+                                        || (!windows.lacking().contains(seen.name)
+                                                && site.through() >= seen.furthest()
+                                                && (site.complete() || !seen.isComplete))
+                                : windows.coverage().writtenOff().contains(seen.name));
     }
 }

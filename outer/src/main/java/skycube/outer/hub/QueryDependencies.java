@@ -70,6 +70,16 @@ public record QueryDependencies(HubThreadCaller hub, StandingAnswerService stand
         return result;
     }
 
+    /** Throws what {@link #register} would for the request's sources and readers, and changes nothing. */
+    public void check(QueryRequest request, Predicate<QueryDefinition> mayReplace) {
+        hub.ask((it, _) -> requireFit(
+                request,
+                it.definition(request.name()).filter(mayReplace).stream()
+                        .mapToLong(QueryDefinition::queryId)
+                        .findAny(),
+                it.histories()));
+    }
+
     /** Why that definition cannot read its sources, if it cannot. */
     Optional<String> problemOf(QueryDefinition reader, QueryHistories histories) {
         return problemOf(

@@ -3,6 +3,7 @@ package skycube.outer.hub;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,53 +15,65 @@ import skycube.outer.WindowCoverageSum;
  *
  * @param hasExpired whether one of them is no longer there
  * @param withRecords the sites that may have records in them
- * @param leastThrough by site, how far it is covered in all the windows in which it is not complete, or -1 if one lacks it altogether
- * @param nextEnd the first of their ends that is yet to come
+ * @param lacking the sites of which one of them has nothing
+ * @param furthestThrough by site, how far it is covered in any of them
+ * @param nextEnd the first of their ends that is yet to come, or the least long if one of them {@linkplain #awaitsClaim awaits a claim}
  */
 record WindowsSummary(
         WindowCoverageSum coverage,
         boolean isFinal,
         boolean hasExpired,
         Set<String> withRecords,
-        Map<String, Long> leastThrough,
+        Set<String> lacking,
+        Map<String, Long> furthestThrough,
         long nextEnd) {
     static final WindowsSummary NO_WINDOWS =
-            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, true, false, Set.of(), Map.of(), Long.MAX_VALUE);
+            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, true, false, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE);
     static final WindowsSummary EXPIRED =
-            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, false, true, Set.of(), Map.of(), Long.MAX_VALUE);
+            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, false, true, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE);
 
     static WindowsSummary of(Answer answer, long endedBy) {
-        var withRecords = new HashSet<String>();
-        var leastThrough = new HashMap<String, Long>();
-        answer.missing().forEach(site -> leastThrough.put(site, -1L));
-        for (Answer.Coverage site : answer.sites()) {
-            withRecords.add(site.site());
-            if (!site.complete()) {
-                leastThrough.put(site.site(), site.through());
-            }
-        }
+        var furthest = new HashMap<String, Long>();
+        answer.sites().forEach(site -> furthest.put(site.site(), site.through()));
+        Optional<DerivedRevision> derived = DerivedRevision.of(answer);
+        derived.ifPresent(revision -> revision.sites().forEach(site -> furthest.put(site.name(), site.furthest())));
+        var withRecords = new HashSet<>(furthest.keySet());
         answer.sitesWithoutRecords().forEach(withRecords::remove);
         return new WindowsSummary(
                 WindowCoverageSum.of(answer),
                 answer.isFinal(),
                 false,
                 withRecords,
-                leastThrough,
-                answer.window().end() > endedBy ? answer.window().end() : Long.MAX_VALUE);
+                answer.missing().stream()
+                        .filter(site -> !furthest.containsKey(site))
+                        .collect(Collectors.toSet()),
+                furthest,
+                derived.filter(DerivedRevision::awaitsClaim).isPresent()
+                        ? Long.MIN_VALUE
+                        : answer.window().end() > endedBy ? answer.window().end() : Long.MAX_VALUE);
+    }
+
+    /** See {@link DerivedRevision#awaitsClaim}. */
+    boolean awaitsClaim() {
+        return nextEnd == Long.MIN_VALUE;
     }
 
     WindowsSummary plus(WindowsSummary other) {
-        var least = new HashMap<>(leastThrough);
-        other.leastThrough.forEach((site, through) -> least.merge(site, through, Math::min));
+        var furthest = new HashMap<>(furthestThrough);
+        other.furthestThrough.forEach((site, through) -> furthest.merge(site, through, Math::max));
         return new WindowsSummary(
                 coverage.plus(other.coverage),
                 isFinal && other.isFinal,
                 hasExpired || other.hasExpired,
-                withRecords.containsAll(other.withRecords)
-                        ? withRecords
-                        : Stream.concat(withRecords.stream(), other.withRecords.stream())
-                                .collect(Collectors.toSet()),
-                least,
+                union(withRecords, other.withRecords),
+                union(lacking, other.lacking),
+                furthest,
                 Math.min(nextEnd, other.nextEnd));
+    }
+
+    private static Set<String> union(Set<String> some, Set<String> others) {
+        return some.containsAll(others)
+                ? some
+                : Stream.concat(some.stream(), others.stream()).collect(Collectors.toSet());
     }
 }
