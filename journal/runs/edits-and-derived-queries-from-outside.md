@@ -43,6 +43,10 @@ Reading the code after the first run gave the others. Each has a simulated test 
 No single `through` is exact for windows at different positions. Giving only lower bounds would be, but would leave every ratio undecided for a whole backfill, and so lose pages.
 Waiting, as for panes, would too. So `through` is now a floor. What is left: a window that has nothing of a site does not lower it, since it must not fall. The site is then `missing`.
 
+After the cures, another run had a split, an emptied hub, a site away and killed, a hub cut off amid a bulk replace, the hubs apart and a hub killed: 44,960 records, 145 edits, 696 finals and 1,079 reads.
+No answer lacked a covered record, and all else held. Six open answers over answers had records beyond `through`, three of them with no site missing: the hub revises each window of the source at its own moment.
+The old rule is not exact without a fault either, and then claims records that are not there. Both limits have a `@KnownBug` test.
+
 ## The judge of queries over answers
 
 It read the source before each answer, which refreshed the cache that it was to judge. Now it first judges an answer by what a stream of the source has shown. The planted cache

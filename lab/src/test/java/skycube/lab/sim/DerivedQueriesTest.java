@@ -401,6 +401,34 @@ class DerivedQueriesTest {
         }
     }
 
+    @Test
+    @KnownBug(value = "an open answer over answers may hold batches beyond its through", failsWith = "covered records")
+    @Slow
+    void anOpenAnswerHasJustTheRecordsThatItCovers() throws Exception {
+        client(EAST)
+                .register(
+                        new QueryRequest("health", HEALTH, 5_000, 5_000, 1_000, false, OptionalLong.of(at(0)), "test"),
+                        false);
+        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        hubs.runUntil(40);
+        for (int step = 0; step < 60; step++) {
+            hubs.world().timeline().runFor(330);
+            long start = hubs.world().timeline().now() / 10_000 * 10_000;
+            Answer total = client(EAST).read("total", start, null);
+            long covered = IntStream.range(0, 3)
+                    .mapToLong(site -> hubs.producer(site)
+                            .history()
+                            .hits(
+                                    new Span(at(0), start + 10_000),
+                                    siteIn(total, "s" + site).through())
+                            .size())
+                    .sum();
+            assertThat(((Number) valuesOf(total).getFirst().getFirst()).longValue())
+                    .as("covered records")
+                    .isEqualTo(covered);
+        }
+    }
+
     private static Answer.Coverage siteIn(Answer answer, String name) {
         return answer.sites().stream()
                 .filter(site -> site.site().equals(name))
