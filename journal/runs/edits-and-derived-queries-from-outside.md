@@ -46,7 +46,7 @@ Waiting, as for panes, would too. So `through` is now a floor. What is left: a w
 After the cures, another run had a split, an emptied hub, a site away and killed, a hub cut off amid a bulk replace, the hubs apart and a hub killed: 44,960 records, 145 edits, 696 finals and 1,079 reads.
 No answer lacked a covered record, and all else held. Six open answers over answers had records beyond `through`, three of them with no site missing: the hub revises each window of the source at its own moment.
 The old rule is not exact without a fault either, and then claims records that are not there. Both limits have a `@KnownBug` test.
-Twelve new seeds of `simulate --edits` and four with `--operators` passed; no more fitted the time.
+The split that gave two finals gave one on real processes. Twelve new seeds of `simulate --edits` and four with `--operators` passed; no more fitted the time.
 
 ## The judge of queries over answers
 
