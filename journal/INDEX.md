@@ -206,6 +206,7 @@
 - [Ninety minutes under load and random faults](runs/soak.md)
 - [One table of rules, faults and pages](runs/pages-of-each-rule.md)
 - [Power cuts that lose unsynced writes](runs/power-cuts.md)
+- [Recorded histories of rank searches, early evaluation and shared counts](runs/histories-of-rank-searches-on-full-cores.md)
 - [Replacements, queries over answers and boards, tested from outside](runs/edits-and-derived-queries-from-outside.md)
 - [Runs against the time limits](runs/time-limit-runs.md)
 - [Runs of the first releases](runs/runs-of-the-first-releases.md)
