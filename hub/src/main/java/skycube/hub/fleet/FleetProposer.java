@@ -24,8 +24,10 @@ import skycube.wire.vote.Quorum;
  * be made until the fenced version has a successor. If there is nothing else to decide, that successor changes nothing.
  */
 final class FleetProposer {
-    /** The hub that has proposed a change needs less than this to have it decided. */
+    /** The hub that has proposed a change usually needs less than this to have it decided. */
     private static final long TAKE_OVER_MILLIS = 4_000;
+
+    private static final long LONGEST_TAKE_OVER_MILLIS = 64_000;
 
     private static final long BACK_OFF_MILLIS = 2_000;
 
@@ -56,6 +58,9 @@ final class FleetProposer {
     private long purposeSince;
     private long ableSince;
     private long pausedUntil = Now.LONG_AGO;
+
+    /** How long the other hub's ballot is left alone. It doubles whenever that hub proves to be at work by outbidding this one. */
+    private long takeOverMillis = TAKE_OVER_MILLIS;
 
     FleetProposer(
             HubDependencies parts,
@@ -127,7 +132,7 @@ final class FleetProposer {
             ableSince = now.elapsed();
         } else if (attempt == null
                 && now.elapsed() >= pausedUntil
-                && (open.state() == State.AGREED || now.since(ableSince) >= TAKE_OVER_MILLIS)) {
+                && (open.state() == State.AGREED || now.since(ableSince) >= takeOverMillis)) {
             long round = open.nextRoundAbove(fence.map(Ballot::round).orElse(0L));
             var ballot = new Ballot(round, parts.random().nextLong());
             fence = Optional.of(ballot);
@@ -157,7 +162,10 @@ final class FleetProposer {
     private void followPurpose(Now now) {
         var present = new Purpose(active.digest(), open.state(), open.versions());
         if (!present.equals(purpose)) {
-            fence = fence.filter(_ -> present.fleetDigest == purpose.fleetDigest);
+            if (present.fleetDigest != purpose.fleetDigest) {
+                fence = Optional.empty();
+                takeOverMillis = TAKE_OVER_MILLIS;
+            }
             purpose = present;
             hasRetiringSiteFailed = false;
             purposeSince = now.elapsed();
@@ -171,8 +179,11 @@ final class FleetProposer {
         return fence.filter(known -> known.compareTo(ballot) >= 0).isEmpty();
     }
 
-    /** A random pause keeps two hubs from outbidding each other for ever. */
+    /** A random pause, and waits that grow until a ballot fits into one, keep two hubs from outbidding each other for ever. */
     private void onOutbid(Ballot ballot, Now now) {
+        if (attempt != null) {
+            takeOverMillis = Math.min(2 * takeOverMillis, LONGEST_TAKE_OVER_MILLIS);
+        }
         fence = Optional.of(ballot);
         attempt = null;
         ableSince = now.elapsed();

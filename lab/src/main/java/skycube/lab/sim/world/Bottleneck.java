@@ -8,7 +8,7 @@ public final class Bottleneck {
     public static final long USUAL_BYTES_PER_SECOND = 2_500_000;
 
     private final VirtualTimeScheduler timeline;
-    private final long delayMillis;
+    private long delayMillis;
     private final ArrayDeque<Socket> waiting = new ArrayDeque<>();
     private long bytesPerSecond = USUAL_BYTES_PER_SECOND;
     private double freeAt;
@@ -22,6 +22,11 @@ public final class Bottleneck {
 
     public long carriedBytes() {
         return carriedBytes;
+    }
+
+    /** A delay can only grow, since later bytes would otherwise overtake earlier ones. */
+    public void addDelay(long millis) {
+        delayMillis += millis;
     }
 
     long delayMillis() {
