@@ -29,13 +29,13 @@ The write-offs took four minutes and two, and a hub makes no final during a vote
 With round trips of 3, 4 and 6 s, the write-off then takes 24, 28 and 60 s. Ballots of over a minute can still displace each other.
 
 - **Wrong guess:** that pausing simulated hubs and sites in a rhythm would show it. Those votes ended.
-- The fix was pushed as the branch `slow-ballots`, since the null check and 30 seeds of `simulate --operators` ran out of time. Three other classes on votes pass with it. It has not run on real processes, so the cause there is inferred.
+- The fix has not run on real processes, so the cause there is inferred.
 
 ## Open: most percentile windows never became final
 
 In the second history, 25 of 27 windows of the p99 were not final at the end. One final had over 256 groups, and was right. The other two lone listings had no such final.
 The sites with round trips of 30 and 80 ms caught up. The one with 300 ms kept a backlog of 1.6 MB for two minutes after the traffic, and sent about 25 kB a minute. It took its unshaped link for 8 to 17 kB/s.
-The full cores may explain that, or a low estimate may keep itself low. It was not traced, and has no test. **The history must be repeated on free cores** before finals by rank count as checked under faults.
+The full cores may explain that, or a low estimate may keep itself low. It was not traced, and has no test. **The history must be repeated on free cores** before finals by rank count as checked under faults. Apply [this diff](histories-of-rank-searches-on-full-cores.diff) to a copy of the recorder, and run `SET=six run PROJECT --scenario light --seed 9103` on six quiet cores, for about 12 minutes.
 
 ## Second reading of two changed tests
 

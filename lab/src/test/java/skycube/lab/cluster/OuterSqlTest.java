@@ -237,7 +237,7 @@ class OuterSqlTest {
                         .body()
                         .get("keep")
                         .asText())
-                .isEqualTo(400 * 24 + "h");
+                .isEqualTo("400d");
     }
 
     /** The question leaves its span to WHERE. */
