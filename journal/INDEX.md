@@ -199,6 +199,7 @@
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
 - [Checking sorted files, a growing fleet and the hub's new pace from outside](runs/check-of-sorted-files-and-growth.md)
 - [Checking the rebuilt data path from outside](runs/check-of-the-new-data-path.md)
+- [Checks after formulas, rank searches, edits and boards](runs/checks-after-formulas-and-ranks.md)
 - [Checks of takeovers and shared slides](runs/checks-of-takeovers-and-slides.md)
 - [Do the tests fail without their fixes?](runs/tests-without-their-fixes.md)
 - [Earlier releases side by side](runs/earlier-releases-side-by-side.md)

@@ -32,6 +32,8 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | hubs | **A hub that restarts in a flood** [recovers, but is 24 s stale at 60 sites and 57 s at 150](decisions/restart-in-a-flood.md). A new chain reloads all small listings, twins renew as a group, and `RenewalQueue` and the 50 kB floor are constants. Two rations of reports lost |
 | hubs | **The first minute at 150 sites was 20 s stale, where it had been 13.7 s,** [cause unknown](decisions/hub-under-load.md). 300 sites use only 6 of 8 cores. Each streamed revision of a long answer syncs a cursor file. The harsh mix and churn have not run |
 | sites | **On three full cores, 25 of 27 windows of a p99 listing never became final,** while a site with a 300 ms link sent 25 kB a minute with 1.6 MB of backlog. [Not traced](runs/histories-of-rank-searches-on-full-cores.md), and no test. So finals by rank under faults are checked on real processes for one window only |
+| hubs | A small fleet's hub takes [37% more CPU than in 0.3.0](runs/checks-after-formulas-and-ranks.md). The cause was not looked for |
+| tests | The whole suite takes 23 minutes, for a limit of 20. Run `bin/test --record`. Changes to `DerivedQueriesUnderFaultsTest`, `DerivedQueryJudge` and the console's checks have had no second reader |
 | hubs | On starved cores, a restarted hub was healthy before any site's new chain had arrived |
 | bytes | Not built: [distinct counts at their homes](decisions/distinct-counts.md), tails that windows share, and live frames first between the hubs. [Churn](decisions/catalog-differences.md) is 298 kB for 100, a bounded [`stddev`](decisions/same-keys.md) 514 for 500. The queries of the outside probe were not priced |
 | bytes | A listing of percentiles that shares its view with a rule, ranking or HAVING still sends every histogram. A trial reports a false `wrong` for a ranking by a percentile |
