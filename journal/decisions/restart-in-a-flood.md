@@ -76,4 +76,4 @@ The first form limited whole frames so, and the second only each report. In the 
 | frames | 15.3; 37.5 | 10.7; 25.9 |
 | reports | 11.8; 25.2 | 8.8; 23.0 |
 
-Neither helped, so the floor stays, and the first 30 s at 200 sites still miss the 15 s. The second form is the branch `report-ration`. In its run at 60 sites all sites found a hub silent once, for a reason that was not found.
+Neither helped, so the floor stays, and the first 30 s at 200 sites still miss the 15 s. The second form is `lab/patches/report-ration.patch`, against dbe1ad5d. In its run at 60 sites all sites found a hub silent once, for a reason that was not found.
