@@ -36,3 +36,8 @@ The first run of the suite shared the machine, at a load of 140, and six tests f
 
 The second run, of 472c352a, passed 5,756 tests and failed only `OuterSqlTest`, whose first mend had changed nothing. That test passed by itself after the second.
 **The run took 22 minutes 42 s, where the limit is 20.** Its last five minutes were two groups of classes. Probably they hold the new classes, which have no recorded times; `bin/test --record` would spread them.
+
+## Outside scripts
+
+On fdf847d8, one run each: the data of beba6a27 opens whole, five of the six scripts on bytes and history pass, and 250 seeds of `simulate --operators` from 9400001 have no violation.
+**`unread-queries-are-cheap` fails:** unread queries took 57% of the bytes of read ones, where half is allowed. It was not run on an earlier commit for comparison. The three beats of unwatched views are a suspect.
