@@ -43,6 +43,7 @@
 
 ### design
 
+- [A shorter manual](decisions/shorter-manual.md)
 - [What came before, and why this design](decisions/prior-art.md)
 
 ### ingest and the site's log
@@ -109,6 +110,7 @@
 - [A console that does not mislead](decisions/console.md)
 - [A hub for 300 sites](decisions/hub-throughput.md)
 - [A hub under hundreds of sites: what grew with sites times queries](decisions/three-hundred-sites-hub.md)
+- [A hub's first half minute, and a small fleet's CPU](decisions/hub-cold-start.md)
 - [A hub's return must not make the other hub late](decisions/hub-returns.md)
 - [A name that was lost stays lost](decisions/query-names.md)
 - [A schema that grows](decisions/growing-schema.md)
@@ -174,9 +176,11 @@
 - [Queries that nobody watches](decisions/unwatched-queries.md)
 - [Rules on ratios at 60 and 300 sites](decisions/rules-at-many-sites.md)
 - [Sliding windows share their slides at the site](decisions/shared-slides.md)
+- [Small messages in place of pulses](decisions/small-messages.md)
 - [The link controller: a measured rate, not a ladder](decisions/link-controller.md)
 - [The relay: each fact crosses a thin link once](decisions/relay.md)
 - [Top-k: ask, or send the view whole](decisions/top-k.md)
+- [Unread listings whose groups are all large](decisions/unread-large-groups.md)
 - [What a change of the catalog costs a site's link](decisions/catalog-differences.md)
 - [What each query costs, measured and foretold](decisions/query-costs.md)
 - [Where 400 queries' bytes go, and why they miss 400 kB](decisions/operators-bytes.md)
@@ -187,6 +191,7 @@
 
 - [300 sites and 10,000 queries, on many machines](runs/three-hundred-sites.md)
 - [300 sites and 10,000 queries, tried again](runs/three-hundred-sites-again.md)
+- [300 sites without twins, on many machines](runs/three-hundred-different-sites.md)
 - [A review of syncs, drafts and dropped errors](runs/review-of-file-handling.md)
 - [A year on the virtual clock](runs/year.md)
 - [An independent check of alerts, the PostgreSQL port and the inputs](runs/check-of-alerts-port-and-inputs.md)
@@ -194,6 +199,7 @@
 - [An independent test of drains, reboots, wrong clocks and rules with a site away](runs/drains-reboots-clocks-and-absent-sites.md)
 - [An independent test of formulas, searches and the spill's checks](runs/formulas-searches-and-spill.md)
 - [An independent test of history, log formats and the catalog's quorum](runs/history-and-formats-independent-test.md)
+- [An independent test of the console](runs/console-test.md)
 - [An independent test of the quorums and of refounding](runs/quorum-independent-test.md)
 - [Bundles, unread queries and the upgrade, tested from outside](runs/bundles-unread-and-upgrade-from-outside.md)
 - [Checking leases, the sites' vote, wider SQL and alerts from outside](runs/check-of-leases-and-votes.md)
@@ -204,6 +210,7 @@
 - [Do the tests fail without their fixes?](runs/tests-without-their-fixes.md)
 - [Earlier releases side by side](runs/earlier-releases-side-by-side.md)
 - [Following the documents, exactly and with one slip](runs/operator-checks.md)
+- [Four seeds whose readers come and go](runs/seeds-with-visits.md)
 - [Ninety minutes under load and random faults](runs/soak.md)
 - [One table of rules, faults and pages](runs/pages-of-each-rule.md)
 - [Power cuts that lose unsynced writes](runs/power-cuts.md)
@@ -221,8 +228,12 @@
 - [The checks after the known losses were mended](runs/checks-after-the-known-losses.md)
 - [The failing seeds, sorted by cause](runs/causes-of-failing-seeds.md)
 - [The independent checks, and all their runs](runs/independent-checks.md)
+- [The last check of 0.4's promises](runs/last-check-of-0.4-promises.md)
+- [The last checks of 0.4, and those that did not run](runs/last-checks-of-0.4.md)
 - [The last independent check before 0.2.0](runs/last-check.md)
+- [The outside scripts of earlier bugs, before release 0.4](runs/outside-scripts-before-0.4.md)
 - [The referee's last runs before 0.2.0](runs/last-runs.md)
+- [Three releases side by side](runs/three-releases-side-by-side.md)
 - [Three versions under one workload with faults](runs/three-versions.md)
 - [What new seeds found after the sites began to vote](runs/new-seeds-after-the-vote.md)
 - [What the fixes for 0.3.0 cost in a steady state](runs/cost-of-the-fixes.md)
@@ -230,6 +241,7 @@
 - [What the independent checks had found by release 0.3](runs/independent-checks-summary.md)
 - [What was kept of the work that did not land](runs/recovered-work.md)
 - [Where the time goes at 300 sites, before the hub is rebuilt](runs/where-the-time-goes-at-300-sites.md)
+- [Where the time of history goes](runs/history-profiles.md)
 
 ### the hub
 
@@ -613,6 +625,7 @@
 
 - [A flood alone made small queries stale](bugs/0.3.0/flat-flood.md)
 - [A half-broken route stalled a site each minute](bugs/0.3.0/route-stalls-each-minute.md)
+- [The pauses of starved nodes passed for a thin link, and finals stalled](bugs/0.3.0/pauses-pass-for-a-thin-link.md)
 - [Why flooded answers were over 12 s stale](bugs/0.3.0/fresh-in-a-flood.md)
 
 ### ingest and the site's log
@@ -650,7 +663,10 @@
 
 - [A DELETE by name hit another query](bugs/0.3.0/delete-by-name.md)
 - [A confirmed `apply site` was undone by an earlier one](bugs/0.3.0/confirmed-edit-is-undone.md)
+- [A first reader did not wait for a window that the sites had dropped](bugs/0.3.0/first-reader-of-dropped-window.md)
+- [A hidden site decided whether a customer's answer was exact](bugs/0.3.0/hidden-site-decides-exact.md)
 - [A hub on its old folder changed a final](bugs/0.3.0/old-disk-changes-final.md)
+- [A hub stopped while many sites came into reach](bugs/0.3.0/hub-stops-while-ranking-sites.md)
 - [A hub that was added again discarded the only copy of a final](bugs/0.3.0/readded-hub-discards-only-copy.md)
 - [A hub that was added again gave open answers for finals](bugs/0.3.0/readded-hub-reopens-finals.md)
 - [A hub's first queries could hang it for good](bugs/0.3.0/first-queries-hang-hub.md)
@@ -672,6 +688,10 @@
 - [The hubs cleared away a lookup's version that a query needed](bugs/0.3.0/lookup-cleared-under-query.md)
 - [The known cases in which finals can differ, once more](bugs/0.3.0/finals-that-can-differ.md)
 - [Two open answers that fell at one hub](bugs/0.3.0/answers-that-fell-at-one-hub.md)
+
+### the link
+
+- [Exact and complete answers lacked `final` for a moment](bugs/0.3.0/exact-answers-without-their-mark.md)
 
 ### the shipper and formats
 
@@ -720,6 +740,7 @@
 ### SQL
 
 - [A lookup's row that looked empty had a null key](bugs/0.4.0/lookup-rows-that-look-empty.md)
+- [One customer's stopped queries left the others to start new children](bugs/0.4.0/others-wait-for-used-up-child.md)
 - [One statement's memory made the next one fail](bugs/0.4.0/child-keeps-freed-memory.md)
 
 ### alerts
@@ -734,6 +755,7 @@
 
 ### clients and tests
 
+- [A board of more than a day stayed empty](bugs/0.4.0/board-of-days-stays-empty.md)
 - [A trial never became final after a site's leader was killed](bugs/0.4.0/trial-never-final-after-failover.md)
 - [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
 - [The dashboard charted false dips, and failed on old ranges](bugs/0.4.0/dashboard-shows-parts-of-steps.md)
@@ -758,6 +780,9 @@
 - [A bound widened at equal coverage](bugs/0.4.0/wider-cap-at-equal-coverage.md)
 - [A hub did not copy the final that its reader had seen](bugs/0.4.0/final-not-copied-for-reader.md)
 - [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
+- [A replacement's confirmation was lost with a disk, and finals changed](bugs/0.4.0/lost-confirmation-changes-final.md)
+- [A sum over answers had an upper bound below the truth](bugs/0.4.0/merged-rows-hide-unlisted.md)
+- [An open answer over answers was exact for no single position](bugs/0.4.0/coverage-over-answers.md)
 - [Hubs that had heard no site acknowledged changes without a quorum](bugs/0.4.0/hubs-alone-acknowledge.md)
 
 ### the shipper and formats

@@ -23,29 +23,36 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | lab | `simulate --operators --seeds 8201727`: the judge probably counts a deletion's sites after one of them has lost its log |
 | tests | `bin/test --quick` took about 9 minutes on eight cores. Some 220 more tests are `@Slow` now, and it was not timed again |
 | history | An emptied hub copied all, a quarter and none of its archives in bulk in three tries, and the rest window by window. |
-| history | Fifty readers at once took 5 to 9 s on three busy cores, where the aim is 2 s. No run was on a quiet machine. Results of outer SQL are stored twice |
+| history | Fifty readers at once [take about 20 core-seconds](runs/history-profiles.md), where the aim is 2 s on eight cores. Billing takes 1.6 times Parquet's CPU. No run was on a quiet machine. Results of outer SQL are stored twice |
 | hubs | Bundles halve the reports, where a fifth was hoped for: queries with another group column or a percentile stay alone. Shared bounds and flat small views [are not built](decisions/hub-turn.md) |
-| hubs | An unread listing whose groups are all large saves less than half. A reader of one row wakes a whole listing |
+| hubs | Sliding listings without panes [never hold back their large groups](decisions/unread-large-groups.md). A reader of one row wakes a whole listing |
+| bytes | Frames are 0.6% larger than those of 0.3.0, and [half of `steady`'s 2.7%](decisions/small-messages.md) is unexplained |
 | sites | A takeover takes 12.7 s, and 14.4 s in a flood, where the aims are 8 and 12. Its slowest receipt and the site's CPU [grew](decisions/failover.md) |
 | sites | Sliding queries of 60 slides had windows that were not final 20 s after the traffic, also before slides were shared |
 | alerts | `SkycubeProducerSilent` paged for 5 s at a drain's end, for a healthy shipper |
 | hubs | **A hub that restarts in a flood** [recovers, but is 24 s stale at 60 sites and 57 s at 150](decisions/restart-in-a-flood.md). A new chain reloads all small listings, twins renew as a group, and `RenewalQueue` and the 50 kB floor are constants. Two rations of reports lost |
-| hubs | **The first minute at 150 sites was 20 s stale, where it had been 13.7 s,** [cause unknown](decisions/hub-under-load.md). 300 sites use only 6 of 8 cores. Each streamed revision of a long answer syncs a cursor file. The harsh mix and churn have not run |
-| sites | **On three full cores, 25 of 27 windows of a p99 listing never became final,** while a site with a 300 ms link sent 25 kB a minute with 1.6 MB of backlog. [Not traced](runs/histories-of-rank-searches-on-full-cores.md), and no test. So finals by rank under faults are checked on real processes for one window only |
-| hubs | A small fleet's hub takes [37% more CPU than in 0.3.0](runs/checks-after-formulas-and-ranks.md). The cause was not looked for |
-| tests | The whole suite takes 23 minutes, for a limit of 20. Run `bin/test --record`. Changes to `DerivedQueriesUnderFaultsTest`, `DerivedQueryJudge` and the console's checks have had no second reader |
+| hubs | **300 sites miss the 15 s, and a start of 150 has no margin.** [No single item is large](decisions/hub-cold-start.md), and wider bundles are the only large factor left. A heap of 14 GB has 15.8 GB resident then. Each streamed revision of a long answer syncs a cursor file |
+| sites | [The fix of a link's estimate](bugs/0.3.0/pauses-pass-for-a-thin-link.md) has not run on starved cores in its final form. A link under 400 kbit/s to a busy hub may now queue for 2 s, which was not measured |
+| tests | The whole suite takes 23 minutes, for a limit of 20. Run `bin/test --record` on an idle machine: the times of 40 s in `testing/class-seconds.tsv` are mostly guesses |
 | hubs | On starved cores, a restarted hub was healthy before any site's new chain had arrived |
 | bytes | Not built: [distinct counts at their homes](decisions/distinct-counts.md), tails that windows share, and live frames first between the hubs. [Churn](decisions/catalog-differences.md) is 298 kB for 100, a bounded [`stddev`](decisions/same-keys.md) 514 for 500. The queries of the outside probe were not priced |
 | bytes | A listing of percentiles that shares its view with a rule, ranking or HAVING still sends every histogram. A trial reports a false `wrong` for a ranking by a percentile |
 | bytes | Pressed listings share few counts. At 70 kbit/s six were 18.8 s stale, for 16.0 before (one run each). A hub keeps up to 4.5 MiB more for a chain with such listings |
 | lab | The simulator does not fail when a hub refuses an undamaged frame, except under `--siblings`. Its queries over answers have no rule, and their judge missed a cache that was stale by two changes. Boards and followers' scans have no planted bug |
 | sites | [Searches](decisions/searches.md) were not timed at 120 million records or on a quiet machine. Without a spare core they still delay receipts. A spilled question holds up the next. Any thread that a question's thread starts inherits its low priority |
-| catalog | `query apply` of 10,000 files took 53 to 55 s with 128 requests at once, and was not timed with 512. A confirmation of a replacement that stays unsent for a whole window, at a hub that then loses its disk, could still be withdrawn (read from the code) |
+| catalog | `query apply` of 10,000 files took 53 to 55 s, where the aim is 40. A query is [compiled about eight times](runs/history-profiles.md) on its way in, and `Alerting.readQueries` sweeps all queries at each change |
+| answers | While its source's windows are at different positions, a query over answers keeps lower bounds only for sums of a listing's counts and sums |
 | alerts | A rule whose window is shortened fires until its last long window ends. A site's return revises each waiting window of each rule over answers on one core |
 | tokens | Each read of a shared query scans all its keys: 18 to 30 ms for 50,000 rows, for each revision of each customer's stream |
 | SQL | A standing `arg_min` of a column is 410 for expired minutes, where `arg_max` is answered. [`explain`](decisions/query-costs.md) missed a factor of two for 2 of 19 queries, and the console does not show its estimate |
-| console | A board's charts have not been seen with 300 sites, and their cost at a busy site is not measured. The console was not tried with a shared query |
-| tests | `ClusterTest`'s hand-over must finish two restarts within a window, and failed once at a load of 140. `SampleMaker` stores no bundle, archive, board, replacement, formula or query over answers |
+| console | [At 300 sites](runs/console-test.md), on full cores, the first screen took 2.1 to 3.4 s and the charts 16 to 20 s. A board that is opened after a site was cut off is red throughout. One that is opened within seconds of an alert shows totals of 0 for 15 s, of an earlier span |
+| lab | `simulate --visits --siblings --takeovers` on 32 cores ran out of memory mappings, with 65,000 spill files of one page, since its heap of 30 GB is seldom collected. Two `bench` runs that start in one second can pick the same ports |
+| hubs | **Without twins, 300 sites [collapse](runs/three-hundred-different-sites.md#next).** Full collections came with under half the heap alive. Ten changes of queries a second fill the hub's thread from 100 sites on, which was not profiled |
+| hubs | With one of three sites away, finals waited 8 to 15 s after the other hub's start in the simulator. Nodes do not log slow votes, and the simulator has no judge for an exact and complete answer without `final` |
+| Kafka | On starved cores, a member whose topic was made anew once ended with "Kafka has lost records". Probably its last commit of the old topic's offset came after the deletion |
+| catalog | [A new definition](runs/last-check-of-0.4-promises.md#what-was-found) can name healthy sites as missing in its first 2 s. While a replacement is unconfirmed, an open window can go from the old definition to the new, also under `after` |
+| tokens | A customer with hidden sites who changes hub with `after` [might get an inexact answer after an exact one](bugs/0.3.0/hidden-site-decides-exact.md). That is read from the code, and not simulated |
+| all | **[Most of the last check](runs/last-checks-of-0.4.md#not-run) has not run,** and the referee's `outage` failed on full cores. Under faults a small fleet's hub takes 8% more CPU than in 0.3.0 |
 | console | The console cannot filter by a value with a NUL |
 
 **Fixes that no independent test has tried to break:** [emptied-hub-revives-loss](bugs/0.3.0/emptied-hub-revives-loss.md) and [route-stalls-each-minute](bugs/0.3.0/route-stalls-each-minute.md) beyond the recorded histories,

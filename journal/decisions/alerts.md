@@ -51,3 +51,14 @@ A review found the second judge too lenient. It let a site that had delivered th
 ## What remains
 
 See [hubs that are apart](../bugs/0.3.0/hubs-apart-end-live-page.md).
+
+## The details in release 0.4
+
+**Pages through failures, with their timers.**
+
+| a hub restarts, or was paused | It renews and ends nothing for 15 s. It does not repeat the pages that the other hub has sent meanwhile, unless that hub stops before it has reported them, which it does every second. |
+| a hub loses its disk | It finds the alerts again, and `for` starts over. A page that only it had sent lasts out its hour. It pages for old finals that it has to make again from the sites. |
+| a hub is cut off from a site | It holds that site's alerts, and raises `SkycubeSiteMissing`. |
+| from the other hub too | It renews those alerts every 20 minutes or after a failed request, with the annotation `unconfirmed`. It ends a page only once nobody has renewed it for a minute. If Alertmanager restarts, or is out of reach for 50 minutes, it can send an `unconfirmed` page that the other hub has ended. |
+| one hub gets a backfill over a window later than the other | The incident can page twice. |
+| an Alertmanager is down or slow | It delays no other. The hub tries again after a second, and gives a request 10 s. What is refused with 400 or 422 goes again with the renewals. An alert that fires and ends meanwhile notifies nobody. |

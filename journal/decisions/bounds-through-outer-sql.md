@@ -48,3 +48,14 @@ The stored form gains members that release 0.2 ignores, and its SQL runs there t
 A query keeps the form that it was added with, so older queries must be added again.
 
 **Tests.** `SureRowsTest`, and `OuterSqlUnderFaultsTest`, which runs such queries amid the simulator's faults and operators.
+
+## The details in release 0.4
+
+**Which bounds pass through outer SQL.** The outer SQL keeps the bounds of a value that a part computes. Where the hub merges groups, a count, sum or **distinct count** lies between what has been sent, and that plus all that the sites withhold.
+Nobody knows whose those records are, so each group gets them all, and small groups have wide bounds. Sites send frequent values first, so in a flood of new ones the lower bound is far too low. These bounds are carried through `+ - * /`, `round`, `abs`, `sqrt`, logarithms, casts, CASE, `coalesce`, `greatest` and `least`, and up through subqueries, joins, `LATERAL (VALUES …)`, UNION and DISTINCT. Where an outer join has no match yet, a count is at least 0.
+A count, sum or maximum over a subquery's rows has a lower bound. A mean has both, once it is sure which rows there are. While one part is later than another, only its lower bounds remain. Any other value has `[null, null]` until the parts are exact.
+
+A row is `_maybe` unless those bounds settle every HAVING, WHERE and join above it. Other columns do not matter. `IN`, `EXISTS`, SEMI JOIN and INTERSECT are settled by a match that is sure. A row stays `_maybe` under a correlated subquery of the records, DISTINCT ON, PIVOT and `unnest`, and if it is there only for want of a match. Under a LIMIT that the hub applies to an aggregation, or a test of its rank, it can be sure if the order is by a count or a sum, greatest first. While no site withholds a whole group, any order with bounds will do for a LIMIT.
+Only a query without outer SQL has `rollups`.
+
+A sum has no upper bound while one site withholds 2^63 or more of a single group. Sites send such groups first.

@@ -91,3 +91,12 @@ their entropy, so no coding closes the gap. Sending the names during the first m
 out of sight. What would really save them is that all sites have much the same names: a site could send short hashes of
 them, and spell only those that the hub has from nobody. That needs a round trip and a dictionary shared between chains and
 hubs, and we have not built it. Orders also still spell their names, under zstd, rather than cite the chain's.
+
+## The details in release 0.4
+
+**What the codec costs.** Both ends of a link learn the same things from the same frames, so nothing that both can predict is sent. The codec is lossless and has no settings. `wire.codec` has the format.
+
+- **Cost follows the number of groups, not of records.** A count by domain takes about 3.5 bits for each known domain in a report, a sum 3 bytes, and a flood's random name about 6.5.
+- **Live listings with the same keys and WHERE send their counts once,** whatever their windows. Six by domain that differ in a FILTER cost about twice as much as one. A listing that is bounded, or short of room on the link, mostly sends its own.
+- **Each name crosses once in a chain,** at about 3 bytes for a host name, so 50,000 domains add about 130 KB to the first minute. A chain begins anew with a new leader, a restarted hub or a damaged frame.
+- **A chain remembers about 750,000 keys,** and first forgets those that came only once. That takes a hub 6 MB for 50,000 domains, and 65 MB at most.

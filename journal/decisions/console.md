@@ -39,3 +39,13 @@ The table has the milliseconds of Chromium's main thread for each second, over 1
 
 What remains is mostly the table of rows, whatever the fleet's size. A key in either filter took about 10 ms. The list of
 queries has 5 MB, and is fetched every 35 s.
+
+## The details in release 0.4
+
+**A query's page.**
+
+- Click a window of a query's chart for its rows, and a row to chart it. Tab, the arrow keys and Enter work too.
+- A chart reaches back 31 days from the stored answers, which costs the links nothing. A step is then the mean, highest or lowest of its windows.
+- A link shows the chart that its sender saw, until you click **Follow the newest window**.
+- **Look into its records** breaks them down by any dimension, and shows each question's SQL and cost.
+- **Try it once** asks from the lower limit that WHERE sets on `ts`, or about the last minute if the SQL has no condition on time.

@@ -153,3 +153,9 @@ seed 25 judged no such cursor, and passed. It now holds cursors over the rollbac
 - Answers under 16 kB never move, nor does a revision's heading, with its sites and rollups. Some tens of thousands of them
   in 35 s would still fill the budget of a small heap.
 - An answer larger than half the budget is charged half, so that it can be read at all.
+
+## The details in release 0.4
+
+**The room for cursors.** A node keeps each revision that has a cursor for 35 s, in memory and in `cursors/` in its data folder.
+They may take a quarter of a hub's heap or an eighth of a site node's, and on disk 16 times that, up to a quarter of the
+free room. A listing of 2 million rows that changes every 2.5 s needs 300 MB.

@@ -84,3 +84,10 @@ the round's other changes too. The stalest answer was nearly always the listing 
 
 A one-time question over minutes without panes used to compute every standing view on the way: 20.4 s under 400 queries, against 0.57 s in a trial patch. Its demand is now marked, and
 its repair takes along only the views that are being read. Backfill still shares one scan. This code was tested by counting scans, and not timed.
+
+## The details in release 0.4
+
+**A new chain.** A new leader begins a new chain, and reports the open windows from their beginning, the watched views first. It has been loading
+them since the last leader hung up (`StandbyFrames`), reading each pane once for all views (`PaneSweep`). The hub keeps the old chain's totals
+as lower bounds, and shows the greater of old and new, never their sum ([why](facts.md)). Sites also begin
+new chains for a hub that has restarted, [a few sites at a time](hub-returns.md).

@@ -24,3 +24,13 @@ The time that is told is now the earlier of the hub's and the median of the agre
 **What remains.** A site with a lateness of over 10 s, or whose seal is held, is told the time for as long: about 100 bytes and one entry of its log for each hub in 5 s.
 
 **Tests.** `WrongSiteClocksTest`.
+
+## The details in release 0.4
+
+**Wrong clocks.** If a hub's clock and the sites disagree, it goes by the
+sites, but one site among several cannot outvote a silent site or two hubs that agree. A hub expires answers only by a
+time that most sites in reach have sealed. If it goes by a single site, it expires nothing beyond its own clock, and
+opens at most 256 windows of a query ahead of it.
+
+If two or three of a site's clocks are more than 10 s off, the status warns of it and `SkycubeSiteClockWrong` fires. A site that is behind then seals by a hub's time, as long as
+half of the sites and the other hub or a second site agree with that. A leased producer that is behind too still delays finals by as much. A site that is ahead delays nothing, but books punctual records as late.

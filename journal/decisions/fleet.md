@@ -74,3 +74,51 @@ disks are mounted look just like a rebuilt site, and that slip can still be mend
 A hub waits 8 s for the others before it serves, counted from when it read its store. On a machine with a load of 34, warming
 up took longer than that, and the hub served before it had heard anyone. This was so before the fleet, and would have let
 an old disk answer. Now only time in which the hub has run counts.
+
+## The details in release 0.4
+
+**The rules for an edit of the topology.** These rules keep a stale copy of the file from undoing anything:
+
+- **Only an edit counts.** A node compares its file with the one that it last ran with, and asks for the difference. An unchanged file asks for nothing,
+  however outdated it is. So does any file on an emptied folder. A restored folder compares with the file of its own time.
+- **A hub that has missed a change cannot bring back an old value.** The fleet remembers the last 64 replaced values of
+  `hubs`, `retention.finals`, `region`, `since` and `until`. To go back to one on purpose, first restart a hub with the
+  present value, and then edit its file. An old value never shortens `retention.finals` or a site's service: for that,
+  give a value that the cluster has not had. A file that has an old region beside another edit counts as outdated, so go
+  back to a region in a step of its own, with `skycube apply site`.
+- **Erasing takes a flag.** `skycube apply schema` refuses a `rollup: false` that would erase an added dimension from the
+  roll-up, unless `--erase` names that dimension too.
+- **Leaving out a site, a `since` or an `until` asks for nothing.** To call off a retirement, give a later `until`.
+- **Changes are asked for at a hub.** `skycube apply site NAME` sends one site's entry, and `skycube apply schema` the schema. For anything else,
+  restart a hub with the edited file. One hub is enough, while the other runs.
+- **Both hubs must agree, and then the sites vote.** While the other hub or a quorum of the sites is out of reach,
+  an edit waits and the hub serves under the present version. A command is then 503.
+- **What cannot be done safely is refused, and changes nothing.** A hub that is starting then exits with code 2 and says
+  why: mend the file, and start it again. If the edit had to wait, the hub logs the refusal and goes on.
+  While a vote is undecided nothing is refused, since that vote may be on the very change: an edit waits, and a command is 503.
+  To call off a command that got 503, apply the former values until that is confirmed.
+
+Whenever a hub's file is not what the cluster goes by, `skycube status` and its log say so, and
+`skycube_topology_differs` is 1. If that file is what you want, restart the hub once with a file that matches the
+fleet, wait for its `/health`, and restart it with yours again. For a site that the fleet lacks, editing its entry is enough.
+
+**A site node whose file differs.** A site node takes its region from the fleet, and only logs a warning if its file gives another.
+One whose file lacks or changes a founding column exits with code 2. But once a hub or a fleet has confirmed its file's schema, it takes
+a fleet with another for forged, and runs on. A new site that has not yet
+heard of the fleet saves records, but the hubs refuse its reports until its file is right.
+
+**When each change is refused.**
+
+| to | do | refused if |
+| --- | --- | --- |
+| add a site | give it a `since` | `since` is missing or has passed, the name was ever used, or the cluster has had 2,000 sites |
+| retire a site | give it an `until` | `until` has passed. It is 503 while that site is out of reach, or has not started |
+| move a `since` or an `until` | edit it | the old time or the new one has passed, or `since` moves later and the site has ever reported to a hub |
+| drain a site | `skycube site drain` | it is out of reach, the drain is over six days, or no quorum would be left |
+| give up a lost site | `skycube write-off` | the site is written off from an earlier time |
+| go on after a quorum of the sites is lost | `skycube refound` | no hub would keep its name |
+| let a site count again that lost records | `skycube accept-loss` | neither hub refuses the site, and this one does not hear it |
+| keep finals longer or shorter | edit `retention.finals` | never, but a deleted final is not made again |
+| remove, replace or add a hub | edit `hubs` | the hub to be removed is running, or its finals are not yet copied |
+| put a site in another region | edit its `region` | the cluster has had 256 such changes |
+| add columns | `skycube apply schema` | a column is removed or changed |

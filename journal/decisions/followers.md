@@ -58,3 +58,14 @@ not show: the catch-up runs beside the new leader's handshakes.
 The price is the panes' bytes on the site's own network, and a follower's disk holds the leader's panes, which are in more
 pieces than its own would be. A wrong total in the leader's memory now reaches all three nodes' panes; it would have reached
 the hubs anyway.
+
+## The details in release 0.4
+
+**Pane files.** `views-START-5000-…` holds 5 s and is kept for 2 hours. For windows over 5 minutes, `views-START-60000-…` holds a minute and is kept for 26 hours, and `views-START-3600000-…` holds an hour and is kept for 50.
+
+**When followers work.** The leader totals the records, and the followers copy its result every 5 s. They total the records themselves while
+there is no leader, or while more than three slices are open. So with a `lateness` of over 5 s, or during a silent
+producer's hold, they work as hard as the leader.
+
+With 1,000 queries or more, each follower [rehearses a takeover](failover.md) for 12 s, soon after its start and
+whenever the queries have doubled. That takes it a core or two and sends nothing. It waits while the machine is over 70% busy.

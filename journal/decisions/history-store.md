@@ -67,3 +67,8 @@ A planted bug that reverses an archived window's rows fails all eight odd seeds 
 
 `StoredHistory.find` takes any range of windows without the hub's thread, so a query over answers can read only what is new. `AnswersLayout` maps the table's columns to a plan's outputs,
 and a replaced definition would have one for each plan. A token's condition on a group column is a `KeyFilter`, but it must then be exact, which today's need not be.
+
+## The details in release 0.4
+
+**Large scans.** A question gets a further second for each 400,000 stored rows that it reads, but `skycube sql` waits only 25 s beyond its `--timeout`. Those that scan over 3 million take turns in one process, which has all cores at a low priority, and half of the
+memory that the hub's heap leaves. There a sum of doubles can differ in its last bits from run to run, and `list` or `first` need an ORDER BY. [The lab](../../lab/README.md#history) has the figures.

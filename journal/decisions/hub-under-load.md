@@ -74,3 +74,13 @@ own workers, which begin after the turn, and that fails at once.
 - **A log of coverages** in place of their pages. Those are 45 of the 170 kB that a site-second writes, and about 2% of the CPU.
 
 **What to do next:** the start, when every name is new and nothing is compiled, decides the worst wait from 150 sites on. After that, wider bundles and a smaller decoder are the only large factors left.
+
+## The details in release 0.4
+
+**A leader or a hub that is short of room.** **When a leader is short of CPU,** `WorkTimer` ends each frame after half a second, so the cheap views leave first.
+A round that has taken 3 s leaves its small groups to be merged later (`DeferredGroups`). A window that is slow to load,
+as a flood's is at a new leader, is reported with the caps that its panes store until its `WindowLoad` ends.
+
+**When a hub is short of memory or disk,** `WindowTotalsBudget` tells the sites that a window is *full*, and they treat
+it as flooded. They do the same to their costliest windows when frames wait too long at a hub
+([details](../bugs/0.1.0/hub-memory.md)).

@@ -40,3 +40,10 @@ and from 13.8 to 11.6. The runs were not in turn. Half as many records, under th
 
 **One run of `KafkaSourceTest` saw only the first 2 of 10 rejected records.** Its reader stopped at the last stable offset, which a killed member's open transaction holds back for 10 s or more.
 That fits, since exactly those from before the kill were seen, but the broker's files were not kept. The reader now goes on to the topic's real end.
+
+## The details in release 0.4
+
+**Where a partition's lease stands.** The lease stands at the last time at which the partition ended where it has been read to.
+So it waits for a writer's open transaction, for the end of a backlog, and while a replica in sync does not confirm the partition's leader.
+Once it is behind by two thirds of the site's `producer_wait`, a second lease, ending in `-backlog`, follows the records' own times until the first has caught up. So a longer backlog still counts in its own windows.
+A server's wrong clock can falsify those times, so the finals that are made after `producer_wait` have `silent_producers`.

@@ -33,3 +33,21 @@ same count, since many short ones cost as much as one long one.
 - Only the length of the text bounded the number of tests for each record. Now 512 do.
 
 **Left open.** The limits are for one query. Several queries at the limit still add up, and nothing yet slows the costliest first.
+
+## The details in release 0.4
+
+**How conditions are counted.** Two more limits bound the work for each record and group. They are for one part's WHERE, all FILTERs and HAVING together, and more is 422.
+
+- **512 tests.** Each comparison and each `LIKE` is one. In WHERE and FILTER an `IN` list is one, however long. In HAVING
+  each of its values is one.
+- **128 passes over a text.** A pattern such as `'/video/%'` or `'/a_/%.ts'` compares only the ends, and needs none. One with
+  text between two `%` needs one pass, however long it is. Each such piece of text that holds an `_` needs one more for
+  every 64 bytes, or part of them. So `'%bot%'` needs one, and `'%/v_/%'` two.
+
+The conditions of **all of a token's queries together** may need 512 passes for one record, and 2,048 tests. A `PUT` that would pass either is 422, and changes
+nothing. HAVING does not count here, nor do the tests of a query that has at most 16. Queries with the same view count once. A query whose WHERE asks for up
+to 16 values of a text column, as `domain = 'a.example' AND …` does, counts only for those values, and all other queries share equal patterns.
+One-time questions at a hub have the same room among themselves, and beyond it are 503.
+
+WHERE and all FILTERs together may have **100,000 nested literals**, which bounds the work of compiling. More is 422 too. A
+literal counts once for every `AND`, `OR` and `IN` around it, so a list of 10,000 values may lie nine levels deep.

@@ -36,3 +36,20 @@ A span that is about to be sealed waits for the seal, or its lines would cross t
 
 Asking first for a column's distinct values, and then for the lines with those that pass, needs no DuckDB at the sites. But it ships every path to find ten lines.
 So the site's child process works them out, only while a search runs.
+
+## The details in release 0.4
+
+**How a search runs.**
+
+- A term of ORDER BY may end in `COLLATE NOCASE`, `NOACCENT` or `NFC`. Other collations are refused there.
+- Lines that tie, or have no ORDER BY, go by `ts`, the site's name, and the order in which the site saved them.
+- Each site searches its own records, and sends only its first lines: no more than the LIMIT, after its standing queries' reports. It sends them again only if its
+  leader or its connection changes meanwhile, or if the question waits over 12 s for another site while its span is still open.
+- The answer's `sites` and `missing` say what it covers. For a span that has ended, or ends within 3 s, the sites wait for the seal and the answer is final.
+  Otherwise it comes at once, as of each site's `through`.
+- A search is quickest in the order of `ts`, since it stops at the 5 s that fill the LIMIT. In any other order it reads the whole span.
+  A list of values for the first text dimension, such as `domain`, skips most records that are over ten minutes old. An expression makes it use one thread. A site runs two searches
+  for the hubs at a time, and one for each token, apart from its saving and totalling.
+- The sites work out up to 16 expressions in WHERE and ORDER BY with a DuckDB of their own, once for each distinct value that the plain conditions leave.
+  A value to order by may have 20,000 bytes.
+- Lines need their records, so an expired span is 410. A hub keeps the lines that it has answered with for two hours, as it does any one-time answer.

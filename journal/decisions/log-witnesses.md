@@ -61,3 +61,12 @@ Let a site confirm a record, and go back to snapshots from just before, with no 
 | Another site witnesses each receipt, or a hub passes each old record | A site that is cut off could not save, or not take its backlog |
 | A final needs both hubs to have checked the log | One hub's loss would stop all finals |
 | A node takes a step of its clock for a restore | A pause of the machines gives the same step, and it comes only once the clock is set. Until then the site saves and seals |
+
+## The details in release 0.4
+
+**Who witnesses a log.** Equal logs give equal finals, so a hub also has each site's log *witnessed* before a final rests on it. Each frame carries a running digest of the log. The witnesses
+record it, and turn away a digest of another history. If they do, the site has gone back to an old log, and is refused until you accept the loss.
+
+A log's witnesses are the site itself and the next five voters by name, and a quorum of those must have recorded it: four of six. A region with six voters or more witnesses its own logs.
+So from eight sites on, a final can also wait because three of a site's witnesses are out of reach. With two or three sites, a hub that does not hear the other needs every witness.
+Once it hears it and has copied its finals, one of two sites does not wait for the other. A single site has no witness.

@@ -45,3 +45,13 @@ Finals came 7.3 s after the window's end, where calm ones take 6.1. The worst ca
 
 The first version bounded a named group by what was known plus the caps of as many sites as share its slot. When one of those sites then sent the group, its bit stayed set, and the upper bound rose.
 Ten of `LowFloorsTest`'s first twelve seeds showed that. Each site's cap is now taken out by its own filter. Before that test's hubs were made small, it passed without ever reaching a filter, so it now counts the asks for them.
+
+## The details in release 0.4
+
+**Low thresholds in a flood.**
+
+- A threshold such as `HAVING count(*) >= 20` keeps a flood's keys at the sites if it is higher than the number of
+  sites. Under a lower one, each site sends its first 50,000 keys by name and a few bits for each other key, and rows
+  can stay `_maybe` until the window is final. All keys cross if a site has over about 4 million in the window, or fewer
+  if the threshold is far below the number of sites.
+- If a flood

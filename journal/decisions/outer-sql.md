@@ -69,3 +69,26 @@ Bytes were compared only between spellings. Of the 24 standing questions, three 
 - **IN and BETWEEN were split into comparisons one by one,** although DuckDB first casts all their operands to one type. `bytes IN (1099511627775.00001, 1e0)` gave a wrong final. The dialect had refused such lists for this very
   reason, and the cutter took over what it refused. Whatever the dialect refuses needs a test above it.
 - DuckDB's limit on memory misses `repeat()`. The child sets `RLIMIT_DATA` on itself, and `RLIMIT_NOFILE` to 0, after it has loaded its classes and time zones.
+
+## The details in release 0.4
+
+**Which aggregates get a part of their own.** Aggregates that need different further keys get a part each, so `count(DISTINCT client_ip)` beside `count(DISTINCT path)` or a percentile does not send their combinations. Totals that HAVING or a LIMIT goes by get a part without those keys. A percentile has a part for each grouping set.
+Without GROUP BY, `arg_max(path, latency_us)`, `arg_min` and `mode` are top lists of one row. With GROUP BY they send each path once, as `max(path)` and `last(path ORDER BY ts)` always do.
+
+**What still prunes.**
+A top list *prunes*: only the groups that can be in it cross the links. It still does so with a share such as `count(*) / sum(count(*)) OVER ()`, with ranks or running sums in its own order, when it is cut by `row_number() <= 10`, and as a sum over a grouped subquery.
+A join on a lookup's column without duplicates still lets a top list prune.
+One of up to 256 rows goes to the sites as part of the query, so a top list may group by its text and integer columns, and log lines may be picked and ordered by them.
+A lookup that picks up to 1,000 values of one column, by `IN (SELECT …)` or an inner join, becomes a list that the sites test. That works for log lines too.
+
+**Several reads of the records.** A query may read `requests` in up to 16 ways, as a chart of the top five domains does. An exact answer covers the same records of each site in all of them.
+If a site is written off or loses data after one read of a window is final and before another is, the sites read that window again. Until then it has no rows, and if they no longer have it, it is 410.
+If one read picks up to 1,000 texts for another, by IN or a join, a question about a sealed span asks the sites twice, and only those keys cross. A standing query sends them all.
+
+**The limits of its processes.** The outer SQL runs in a child process that can open no file or socket. It has 512 MiB of memory, and its result may take 64 MiB; at a site node, 256 and 16 MiB. A result may also take no more than 1/32 of the node's heap, and a row 1 MiB. It may run for a question's `timeout`,
+but for 10 to 60 s. A standing query has 10 s, and more for large parts. Beyond that it is killed, and the question is 422. A standing query is then suspended for a minute, with the reason in its `state`; its parts and its much smaller windows go on. A window with over 100,000 groups meanwhile keeps its last answer, which names as missing the sites that have reported since. If it has had none, it has its first rows at most. If the hub has forgotten it, or `after` is given, it is 503.
+
+A stream waits for the final.
+
+**How many processes a node starts.** A hub starts up to six such processes for questions and four for standing queries, each of 1 GiB at most, and ends all but the last of each kind after 10 idle minutes. It starts the first ahead of need if it has a PostgreSQL port, or a standing query with ten minutes of history. A site node starts up to three for questions, and up to four for expressions.
+Each token gets a share of those for questions and standing queries. Large queries, from about 2,500 listed values on, are analysed in turns, one for each 384 MB of heap. One that has waited 20 s is 503.

@@ -35,3 +35,11 @@ Our first version made one round of that, and took a text for a number while a l
 - `= ANY([])`, our first form of an empty array, is a subquery, and so was refused for log lines.
 
 A result's times still have only milliseconds. Hubs store rows in that form, and no record has more.
+
+## The details in release 0.4
+
+**Parameters and prepared statements.**
+
+- **Parameters** may be text of any type, or binary numbers, texts, dates, times and intervals. An array needs a cast, except in `= ANY($1)` and `<> ALL($1)`. So does a `numeric` where a function takes only an integer.
+  One without a type is a number beside numbers, and is never rounded. `$1::numeric` keeps up to 38 digits, but a fraction of 14 digits or more that spells a double is computed as one.
+- **A prepared statement** keeps the types that its client was told of. A column that follows a `numeric` parameter is `numeric`. A run whose values do not fit those types is the error 42804; cast its parameters.

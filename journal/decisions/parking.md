@@ -82,3 +82,16 @@ A site keeps what it did before: [retained totals](../../docs/cube.md#while-a-si
 - A start still reads every key of the index, and the hubs ask each other for every parked window whenever they meet. Neither keeps anything.
 - A new stream is owed every window that is not final, and so is each rule after a start. Those are evaluated once, under the budget.
 - Accepting a site's loss of data rewrites all windows in one turn.
+
+## The details in release 0.4
+
+**What is not parked.**
+
+- While a site or a hub is away, the other sites' disks fill with what its
+  windows will need.
+- Windows that wait for a site are parked on the hub's disk, however many they are. Each keeps
+  every present site's totals there. These stay on the heap:
+  those that wait for a quorum or for the other hub, those that a silent producer holds while a stream follows them, and
+  sliding windows with a flooded pane.
+- A new stream or rule has each parked window of its query evaluated once. So has a change of the fleet, and, until
+  `confirm-release`, a hub's start.

@@ -47,3 +47,27 @@ of either may need work.
 **The cost.** On two virtual machines, `bin/skycube bench --sites 1 --seconds 90 --project DIR` ran f154711 and 61e3aea alternately, twice each. Site CPU was
 8% and 10% higher on the newer, which is about the spread between two runs of one commit. Unpooled buffers are one suspect, and the leader's decoding
 of forwarded batches is another. We have not measured them apart.
+
+## The details in release 0.4
+
+**The PostgreSQL port.**
+
+| what | at most | with 1 GB of heap | beyond that |
+| --- | --- | ---: | --- |
+| connections that have shown no token | 1/32 of the heap or files, and 1,024 | 512 | an old one is dropped, from the address with the most |
+| sessions | 1/8 of the heap, 1/16 of the files, and 1,024 | 128 | 53300 |
+| results that wait for their clients, and statements under way. One of over 4 KB, or with long parameters, counts as up to 12 MiB | 1/8 of the heap, and 1 GiB | 128 MiB | 53000 |
+| a message | 256 KiB, and 4 KiB before the login | | the connection ends |
+| a session's prepared statements; its open cursors | 1 MiB; 16 | | 54000 |
+
+One token gets a share of the sessions and of the room for results. A client has 10 s to log in, 60 s to take each piece of a reply, and an hour for its next statement. `/metrics` has `skycube_postgres_sessions`, and `skycube_postgres_failures_total`, which counts only the hub's own faults.
+
+**Strangers and proxies.** A *stranger* is a connection that has shown no valid token or certificate yet. When there are too many, a new one is not
+refused: an old one is dropped, from the address that holds the most. So strangers cannot keep out `/health`, a token's
+holder or a node. The limits follow from the heap and from the limit on open files, whichever gives less.
+
+With 1 GB and 65,536 files, the `http` port takes 8,192 requests with a token at a time, of which half may be streams. More are 429. A client has 60 s to send or take a byte,
+90 s for its next request and 120 s for a body. The package `app.http` lists every limit, and the `postgres` port has its own.
+
+The limits bound memory and files, not processor time: a flood of TLS handshakes still costs that, and needs a firewall.
+Behind a proxy all clients share one address, so a flood can push out a slow client's handshake.

@@ -23,3 +23,15 @@ A statement that names a kind of object that never exists here, such as `pg_inde
 It is wrong for one that counts those objects, or joins them optionally.
 
 A prepared statement is described with made-up values, before its own are known. Later values are written in the described types, and one that does not fit is an error.
+
+## The details in release 0.4
+
+**What was tried with each client.**
+
+| client | what was tried |
+| --- | --- |
+| psql 15 | questions, Ctrl-C, `\dt`, `\d`, `\d+`, `\dn`, `\du` and `\l` |
+| pgJDBC 42.7 | simple and prepared statements, text and binary values, cursors, cancelling, and the lists of schemas, tables and columns |
+| node-postgres 8 | questions with parameters |
+| Superset 4.1 | as a PostgreSQL database: browsing, SQL Lab, data sets and charts, through its API |
+| Grafana | only statements of the forms that its PostgreSQL data source sends, and not Grafana itself |

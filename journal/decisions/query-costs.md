@@ -74,3 +74,29 @@ bin/skycube trial --sites 4 --reels 4 --fresh --minutes 3 --rate 6000 --domains 
 - It leaves out a query's first names, a flood, and the savings of unread, shared or bundled views.
 
 **Not measured:** what the meters cost a hub at scale. A trial also calls a ranking by a percentile wrong, since its reference has only buckets; DuckDB's recount of such a final agreed with the hub.
+
+## The details in release 0.4
+
+**The system tables in full.** ## The sites as a table
+
+In a one-time question at a hub, `system.sites` has the `name`, `region`, `missing` and `share` of each site that is in service or in reach.
+The share of all records is null while it is unknown. A token with a condition sees the sites that this leaves, and no shares.
+
+## Costs
+
+A one-time question at a hub can read two more tables. A token with a condition sees only its own rows.
+
+| table | a row for | columns |
+| --- | --- | --- |
+| `system.queries` | each standing query, over the last minute | `name`, `owner`, `link_bytes_per_minute`, `hub_cpu_ms_per_minute` |
+| `system.questions` | the last 10,000 questions that ended at this hub since its start, or fewer long ones | `asked_at`, `owner`, `sql` (4,000 characters), `duration_ms`, `outcome` |
+
+```sql
+SELECT owner, sum(link_bytes_per_minute) AS bytes FROM system.queries GROUP BY owner ORDER BY bytes DESC
+```
+
+Bytes are those of all sites' links, both ways. Shared work is divided evenly among the queries that share it. CPU time is this hub's, for decoding, totalling and evaluating, but not for serving readers.
+SQL at the hub counts by its elapsed time. An `outcome` is `answered`, `partial`, `invalid`, `too_costly`, `refused`, `cancelled` or `failed`.
+
+`skycube query explain` and `POST /v1/explain` estimate a standing query before it is added, as `link_kb_per_site_minute`. For that the hub samples the latest records that the token may see.
+The estimate is for a query that somebody reads, and that shares no view. It is usually within a factor of two, and least sure for rules on ratios (trials).

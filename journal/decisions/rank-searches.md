@@ -54,3 +54,12 @@ A p95 by domain under an outside harness, one run each. All nodes and the harnes
 
 **So the 30 s are not yet shown for two sites at the full rate,** which needs more cores. The old version was not run on these. Of a leader's samples in the first run, the search took 12%, and the cube's histograms 27%.
 In a trial, the hubs' side of the search took under 1% of all samples.
+
+## The details in release 0.4
+
+**The bounds of open percentiles.** All percentiles of one column and filter share one histogram, so further ones cost few bytes. A continuous one counts
+as two against the limit. Its bounds reach from the bucket of the one value to that of the other, so they are wider where a group has few values.
+With a filter or a key other than `site` and `region`, sites send in detail only the buckets near each percentile. One that jumps has wider bounds until they have all replied.
+
+**A listing with over 256 groups** sends few buckets, and each percentile is found by rank once the window is sealed. Until then, groups with 0.5% of the records have bounds 3% wide, those with 0.02% about 22%, and small ones may have no upper bound.
+A percentile that falls far within a window may lose its lower bound. Each further percentile costs about 100 kB a minute for 50,000 groups. Rules, rankings and HAVING keep every bucket, also for a listing that shares their view.

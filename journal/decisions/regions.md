@@ -64,3 +64,18 @@ that we ran.
 
 Seed 20251 found a fault that has nothing to do with regions. A write-off that held, and only waited for a site's copy, was answered
 "nothing has changed" once a later change had been proposed. One flag had meant both "was proposed" and "is the latest proposal".
+
+## The details in release 0.4
+
+**A change of region.** A file gives no time for a new region, so the hub picks one, 10 to 15 s after it proposes the change. `skycube status` shows it.
+
+**A window, or the span of a look back, goes by the regions in force at its start.** So no open window changes, and the column
+`region` has one value for a site throughout an answer: in GROUP BY, in WHERE and in a FILTER. A window of a day that began
+before the change has the site in its old region to its end. To split a span at the change, ask for its two parts.
+The fleet remembers every change, so a question about the past gets the regions of its time, also at an emptied hub.
+
+The site need not be in reach, if a quorum is. A cluster's only site gets its new region from the proposed time on, if both hubs are in touch when it is back to vote. Otherwise the change is proposed anew. There are two limits:
+
+- A site node that has not heard of the change still answers `skycube sql --site` with the old region, but does not call that final.
+- Until the vote has ended, the hubs do not know the site's region from the proposed time on. In windows that start then or later, answers that use `region`
+  name the site as `missing`. A query that tests `region` in a FILTER, or in an OR with a record's column, lacks all its sites.

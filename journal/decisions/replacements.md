@@ -28,6 +28,7 @@ finals, and confirms or withdraws. The proposer reads the claims at those sites,
 **What is left.** If the proposal comes late *and* the other hub fails before it hears of it, that query's finals wait until the hubs meet or one is removed.
 Open answers and alerts go on. Withdrawing on a timer would end the wait, but races with a confirmation that is stuck in the same way. A hub that lost its disk
 after the proposal was made cannot go by its finals, so it decides nothing, and the other hub decides alone ([why](../runs/edits-and-derived-queries-from-outside.md)).
+A confirmation gives no final [until a quorum has it](../bugs/0.4.0/lost-confirmation-changes-final.md).
 
 **Sites would total an earlier definition for as long as its finals are kept,** and its `live` and `refresh` would still count for a shared view. So a hub that has all its finals
 marks the next definition as settled. Sites then keep the view only for hubs that ask, as two emptied hubs do.

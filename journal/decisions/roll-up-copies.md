@@ -63,3 +63,13 @@ history of the log could count as held until the daily check, and its records co
 is sealed.
 
 No roll-up of full size (110 GB) has been copied. The tests move the log's clock through days, with small files.
+
+## The details in release 0.4
+
+**How copies are kept.** Records expire only once two nodes have synced their part of the roll-up. A third node in reach is waited for too, for
+up to ten minutes.
+
+The log says which files there must be, and a node fetches any that it lacks from another node. It notices a deleted
+file within a minute, and damage when it reads the file, which it does at least once a day. While it lacks a file whose
+records have expired, its `/health` is 503, though it still saves records. So the roll-up survives any number of lost
+disks, if you wait for `/health` after each. The same holds for `retained-` files.

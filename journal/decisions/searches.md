@@ -76,3 +76,11 @@ In the first phases, with cold JVMs, p99 was 6,583 and 1,330 ms. So searches sti
 - A block has one checksum, so a search reads all its columns, and it has no least or greatest measure. A parent domain reads every block.
 - A third of a spilled grouping's CPU goes to zstd, since a chunk is packed, unpacked and packed again in pieces.
 - Searching a whole dictionary at once in plain batches too was built and removed: it was on the standing queries' path, and no search here needed it.
+
+## The details in release 0.4
+
+**A question's threads and memory.** A question through a hub computes only its own totals. Questions at the site take turns on one thread, so they cannot hold up standing queries. A node takes four from clients at a time.
+Followers scan part of a question's sealed records, wherever it was asked. A follower that is down, slow or behind is not waited for.
+
+The groups of a question at the site may take a sixteenth of the heap. Beyond that they spill to the disk if the question has a LIMIT or a HAVING, and the limit
+then holds only for the groups that it keeps. It is 422 if those do not fit, or if it would take over a third of the disk that is free beside the log's reserve.

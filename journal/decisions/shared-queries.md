@@ -23,7 +23,7 @@ they would add nothing to the customer's listed rows.
 These belong to the truth about the customer's own rows. A percentile's estimate is the middle of its bounds, so it moves among the customer's own values with the cap.
 
 **A condition on `site` or `region`** hides the other sites, also in the revision. `exact` then goes by the visible sites alone: otherwise a hidden site could turn an answer inexact at what
-the customer sees as equal coverage. For the same reason, outer SQL [runs over the visible sites](../runs/shared-queries-as-a-customer.md) while the window is open.
+the customer sees as equal coverage. At first [it still could](../bugs/0.3.0/hidden-site-decides-exact.md). For the same reason, outer SQL [runs over the visible sites](../runs/shared-queries-as-a-customer.md) while the window is open.
 
 **Replacements.** Each window goes by its own definition, which must itself be shared: an earlier one may have a column that its owner never meant to show. The newest must be shared too, so that one edit takes everything back.
 

@@ -29,3 +29,18 @@ A client must not be able to start that wait. A garbled request counts, now also
 The two tests of the known issue had the first kind of flaw themselves: one wrote `another layout` and the other `garbage`, and neither is a request in any layout. They now write real lines.
 
 **Tests.** `LeaseTest.theLeaseWaitsForTheFirstLinesOfANewLayout`, `itWaitsForThemOnlyUntilTheSiteHasSealedTheirWindow` and `garbledRequestsOnAQuietLogDoNotHoldTheLease`.
+
+## The details in release 0.4
+
+**For which bad lines the lease waits.** The lease waits for a bad line if a corrected format could still put it into its window:
+
+| the line | the lease waits |
+| --- | --- |
+| is a garbled request in the right layout | no: it counts, with `-` for what it lacks |
+| has no time | no, since no format could read it |
+| has a time, but is torn or in another layout | until the line counts, you give it up, or `producer_wait` has passed |
+| is in the right layout, but has an ambiguous or rejected value | until a good line follows, or up to nine after a long run of bad ones |
+
+After a line of the last two kinds, the log is *failing* until good lines follow. That usually means a changed layout, a
+wrong format or a missing `--field`. The shipper logs an error and goes on keeping lines. Correct the arguments and
+start it again, and nothing is lost. To let the finals go on without those lines, run `skycube lease end`.

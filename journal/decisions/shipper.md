@@ -160,3 +160,16 @@ shipper and one of each site node. None was lost or saved twice. `RealSourcesTes
 Names that begin with `skycube-mark:` are reserved for [the shipper](../../docs/shipper.md#what-a-lost-state-costs). An empty batch under such a
 name gets 400 like any other. With sequence 1 it also makes the site remember the name for 8 days, and with sequence 0 it
 gets 409 if the site does.
+
+## The details in release 0.4
+
+**What slows the shipper.**
+
+- A line may have 16 MiB.
+- Each batch looks into every log that is behind. With 1,500 such logs, the shipper sends [about 3 MB a second](connector-memory.md).
+- The shipper remembers a vanished file for 8 days of running, and at most 10,000 such files.
+- A first start sends nothing until the site has answered about all its logs, which took
+  [30 s for 200 logs](../bugs/0.1.0/shipper-many-logs.md) on two cores. Finals wait meanwhile.
+- A log that its server writes with zstd, xz or bzip2 is decompressed from its start whenever it grows, and the other
+  logs wait. A plain or gzip log is not.
+- Under a format with `#Fields` lines, a start reads the sent part of each unfinished file once, to find its headers.

@@ -57,3 +57,10 @@ No question cost more than those, and nine of the ten top lists took 3.1% or les
 `InlinedLookups` looked for second partners only when it wrote out one of the lookup's columns. A query with a LIMIT that used none of them lost its join, so a record with two partners counted once, in finals too.
 That was on the trunk for 50 minutes, from b333d44b. `RandomSqlUnderFaultsTest` found it, in two runs of two. The unit oracle had missed it, because its only lookup with repeated keys had no version and was never inlined.
 A standing query keeps its cut, so one of that form from those builds must be registered again.
+
+## The details in release 0.4
+
+**Which expressions the hub works out.**
+
+- A part may have 8 such expressions, and one token's standing queries together 32 different ones, or fewer beside other tokens. A query beyond that is still taken: the hub works its expressions out, and `explain` warns of that.
+- The hub also works out the expressions that read a time or a lookup, or that give a list, struct or interval. It does so for those that read no text and no measure, unless a top list or a percentile needs them at the sites.

@@ -121,3 +121,20 @@ such a shell ends, its process group is orphaned, and the kernel sends SIGHUP an
 
 Ignoring the signal would have let the test pass on a shorter pause than it claims, so `NodeMain` takes a group of its own. It
 stays in the session, so that a paused node still ends if the test is killed. No limit, time or load was changed.
+
+## The details in release 0.4
+
+**From a batch to its receipt.** The leader merges the batches that arrive within 40 to 90 ms into one Raft entry. Once two nodes have synced it, each appends the batches to a
+record file, or *segment*, and the receipts go back.
+
+A node counts as one of the two only if it could serve without the leader. So **a site saves only while two of its nodes
+have all their record files.**
+
+| limit | beyond it |
+| --- | --- |
+| batches waiting at a node: 1/32 of the heap, at most 64 MB | 429 |
+| the wait for an election: 3.5 s | 503; the batch may yet be saved |
+| the wait for the leader: 5 s, and 2 s more for each encoded megabyte | 503; the batch may yet be saved |
+
+The log also holds the catalog, and the site's votes. A site votes even while it is flooded,
+its disks are full, or a hub refuses its reports.

@@ -66,3 +66,11 @@ The aim was twice DuckDB's time and 0.25 s. The percentile meets it with nothing
 - A query uses only the leader's cores, four at most.
 - A search for log lines restores whole batches before it filters them, and skips no block.
 - A file with a batch too large for a twelfth of the heap is tried again after each restart.
+
+## The details in release 0.4
+
+**Records at rest.** Ten minutes after a record file has ended, it is replaced by a sorted one of about half the size. A site that saves
+under 500 kB a second does that at once. Exports still give the records in their original order.
+
+Records are sorted by slice and then by the first dimensions. So a question is quickest if it has `=` or `IN` on the
+schema's first text dimension.

@@ -70,3 +70,27 @@ The exception for reboots [is gone after all](../bugs/0.3.0/snapshot-books-behin
 [cannot be mended](log-witnesses.md#why-memory-snapshots-cannot-be-mended).
 
 **Tests.** `CopiedSiteTest`, and `DataLossTest.aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow`, which was expected to fail.
+
+## The details in release 0.4
+
+**Old records after a start on copies.** A site whose disks may be old may have lost its newest seals, and could book an old record into a window that is already
+final. So **a batch with any `ts` from before such a start is 503 until both hubs have checked the log.** That takes a
+few seconds while they are in reach. Newer records are saved meanwhile. From the first such 503 until the check, the site
+seals nothing and no lease runs out, so the backlog is not late.
+
+The disks may be old in three cases:
+
+- One node finds that its folder is a copy, and another's is a copy or empty. A change of the files' owner or mode looks like a copy.
+- `accept-data-loss` was used.
+- Two or three machines have rebooted, so their disks may be snapshots.
+
+There is no wait after processes were restarted, or after one node alone was restored. A site that has never reached a
+hub waits only in the first case.
+
+While one hub is away, the log's witnesses can say how far its finals reach, and that ends the wait too. It takes two
+other sites of them, or three from six sites on, that have not rebooted since that hub left. If the site has only rebooted and lacks none of
+their marks, finals go on too. Otherwise bring the hub
+back, or remove it.
+
+If the log has gone back, the site rejects lines from before the last lost seal, since finals may count them already. If
+a hub cannot tell it that seal, it rejects all from before the start.

@@ -88,3 +88,12 @@ with two counts, among half a million names of the kinds in `PageSizeTest`:
 | paths with four parameters | 7.44 | 7.17 |
 | paths with a number of eight digits | 1.86 | 1.44 |
 | three words out of 300 | 2.25 | 3.05 |
+
+## The details in release 0.4
+
+**A flood, from the site to the final.** **In a flood** the outbox grows instead of the link shrinking, and moves to disk when it is large. Once `FloodDetector`
+fires, frames carry only the window's heavy groups, caps and coarse totals. If the outboxes outgrow the `OutboxBudget`,
+the site keeps only a summary of its open windows, and loads them again once they are sealed.
+
+**A flooded window becomes final through its tail:** one site's whole sealed window, as sorted pages that cross outside
+the chain. The hub stores them undecoded, and merges them on disk. A top list never needs a tail.

@@ -2,7 +2,7 @@
 
 Area: the link.
 
-**Problem.** The headline queries cost 302 kB a site-minute whether or not anybody read them, and a listing whose limit is 39 kB took 280 of those.
+**Problem.** The headline queries cost 302 kB a site-minute whether or not anybody read them, and a listing whose limit is 39 kB took 280 of those. Listings whose groups are all large [got a further remedy later](unread-large-groups.md).
 
 Figures are kB a site-minute, both ways, in the fourth minute of
 `skycube trial --sites 1 --queries 3,on_demand --read 0 --minutes 4 --case s0:squeeze=1@180+60`. They are exact, since trials run in virtual time.
@@ -70,7 +70,7 @@ the newer answer would give every occasional reader the wide bounds that the hol
 - **Holding back a window's first seconds, by itself.** The hub saw that the site withheld something, and had it watch all 3,000 groups, which undid the gain.
   Not evaluating such a window mended that for one site, but with three another site's report began the evaluation.
 - **Releasing whatever was delayed at the deadline.** If the replies completed the window, its final waited for a claim, and the reader got the answer from before the
-  replies, with healthy sites as missing. Such a claim now counts as overdue at once, so the exact answer is shown.
+  replies, with healthy sites as missing. Such a claim then counted as overdue at once, so the exact answer was shown. It now [has the rest of the 2 s](../bugs/0.3.0/exact-answers-without-their-mark.md).
 - **Taking every slowed window for a site that has not replied.** A window that a site has stopped following is slowed too. `simulate --visits --bundles` found that at seed 6.
   We first blamed the claim above, which was a real fault but not this one.
 - **Waking part of a listing.** A first reader is promised an exact answer, and with `limit` or a search it still gets `row_count` and the order. So a reader of one row wakes all

@@ -46,3 +46,18 @@ Partitions are converted side by side.
 ```sh
 bin/mvn -pl lab -am test -Dtest=KafkaBenchmark -Drecords=8000000 -Dsurefire.failIfNoSpecifiedTests=false
 ```
+
+## A site's cost for a line
+
+Nanoseconds of CPU for a line of 500 bytes over HTTPS, at the three nodes together: the median and range of three runs of each release, in turn, on a quiet machine of 32 cores.
+The nodes were under two minutes old, and the time includes their compilers'. Only the count of records was checked. Receipts took at most 141 ms at p99.
+
+```
+bin/skycube site-cost --warm-up 48 --seconds 10 4,leader,binary 4 40
+```
+
+| from | 0.1.0 | 0.2.0 |
+| --- | ---: | ---: |
+| four producers, as lines | 4,265 (3,820 to 5,730) | 3,142 (2,990 to 3,180) |
+| forty producers, as lines | 6,555 (6,475 to 10,169) | 5,227 (5,225 to 5,768) |
+| four, in binary batches as the shipper sends them; for 0.1.0 as lines | 4,110 (3,685 to 6,476) | **1,552** (1,498 to 1,553) |

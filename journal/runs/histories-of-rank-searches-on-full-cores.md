@@ -31,11 +31,11 @@ With round trips of 3, 4 and 6 s, the write-off then takes 24, 28 and 60 s. Ball
 - **Wrong guess:** that pausing simulated hubs and sites in a rhythm would show it. Those votes ended.
 - The fix has not run on real processes, so the cause there is inferred.
 
-## Open: most percentile windows never became final
+## Most percentile windows never became final
 
 In the second history, 25 of 27 windows of the p99 were not final at the end. One final had over 256 groups, and was right. The other two lone listings had no such final.
 The sites with round trips of 30 and 80 ms caught up. The one with 300 ms kept a backlog of 1.6 MB for two minutes after the traffic, and sent about 25 kB a minute. It took its unshaped link for 8 to 17 kB/s.
-The full cores may explain that, or a low estimate may keep itself low. It was not traced, and has no test. **The history must be repeated on free cores** before finals by rank count as checked under faults. Apply [this diff](histories-of-rank-searches-on-full-cores.diff) to a copy of the recorder, and run `SET=six run PROJECT --scenario light --seed 9103` on six quiet cores, for about 12 minutes.
+It was traced later to [a low estimate that kept itself low](../bugs/0.3.0/pauses-pass-for-a-thin-link.md), and that entry has two more histories. To repeat one, apply [this diff](histories-of-rank-searches-on-full-cores.diff) to a copy of the recorder, and run `SET=six run PROJECT --scenario light --seed 9103` on six quiet cores, for about 12 minutes.
 
 ## Second reading of two changed tests
 

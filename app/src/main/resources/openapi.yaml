@@ -6,6 +6,10 @@ info:
     The HTTP interface of hubs and site nodes. Each operation's tags say which of the two serves it. Times are
     milliseconds since the epoch. docs/api.md explains it, and docs/promises.md says what answers guarantee. Later
     versions may add members to any object.
+
+    Ports speak HTTP/1.1, over TLS unless the topology turns that off. A connection stays open only after a request with
+    a valid token. An unknown key in a body is 400, and so is a URL parameter that is unknown or given twice. A URL and
+    headers of over 64 KB, or over 100 header fields, are 414 or 431.
 security: [{operator: []}]
 tags: [{name: hub}, {name: site}]
 
@@ -26,6 +30,7 @@ paths:
     get:
       tags: [hub, site]
       summary: The node's own metrics
+      description: They name sites and queries, but hold nothing from any record.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
@@ -35,13 +40,21 @@ paths:
     post:
       tags: [site]
       summary: Save a batch of records
+      description: >-
+        A site remembers at most 500,000 producers' names (skycube_site_producers), and further new ones get 429.
+        Requests under way may take a quarter of a node's heap, each counted at three times its decoded size, or more for
+        OTLP, and further ones get 429. A 409 for the newest number with another body has `rejected`, with that body's
+        lines that did not count, if it needs no mapping and can be a part of the saved one. A receipt has `uncounted`
+        if it repeats a batch that was saved before a write-off or a retirement cut the site's service short. A reply to
+        a producer without a name stays under 4,096 bytes, since Fluent Bit takes a longer one for a failure. It then
+        lists fewer bad lines, with shorter reasons, but `rejected_count` is complete.
       security: [{ingest: []}]
       parameters:
         - {$ref: "#/components/parameters/lineFormat"}
         - {$ref: "#/components/parameters/lineMap"}
         - {name: Skycube-Producer, in: header, description: "Names that begin with skycube-mark: are the shipper's.", schema: {type: string, maxLength: 128}}
         - {name: Skycube-Sequence, in: header, schema: {type: integer, minimum: 0}}
-        - {name: Skycube-Sent-Through, in: header, description: Takes or renews the producer's lease., schema: {type: integer}}
+        - {name: Skycube-Sent-Through, in: header, description: "Takes or renews the producer's lease, unless every line is bad.", schema: {type: integer}}
         - {name: Skycube-Site, in: header, description: A node of another site replies 421., schema: {type: string}}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd]}}
       requestBody:
@@ -60,10 +73,15 @@ paths:
     get:
       tags: [site]
       summary: Export the records booked in a span
-      description: It has every batch with a receipt. A node that cannot prove that within 8 s replies 503.
+      description: >-
+        It has every batch with a receipt. Unless the span is sealed, the node first catches up with its leader, and
+        replies 503 if that takes over 8 s. An expired span is 410. An export that breaks off lacks its last chunk, so
+        HTTP/1.0 is 505. The reply's header Skycube-Through is the position that the node had reached, and
+        Skycube-Sealed-Before the time before which nothing more can be booked. docs/api.md explains Skycube-Data-Loss.
       parameters:
         - {name: from, in: query, required: true, schema: {type: integer}}
         - {name: to, in: query, required: true, schema: {type: integer}}
+        - {name: Skycube-Site, in: header, description: A node of another site replies 421., schema: {type: string}}
       responses:
         "200": {description: "A record to a line, with its `position` and `booked` time.", content: {application/x-ndjson: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -71,6 +89,10 @@ paths:
     post:
       tags: [site]
       summary: Save OpenTelemetry log records (OTLP/HTTP)
+      description: >-
+        A request may have 100,000 log records and 64 MiB, of which the saved values may take 16 MiB. Rejected records are
+        reported as a partial success. Every error is in the request's encoding. A full disk is 503, which OTLP's
+        clients retry.
       security: [{ingest: []}]
       parameters:
         - {$ref: "#/components/parameters/lineFormat"}
@@ -113,6 +135,11 @@ paths:
     put:
       tags: [site]
       summary: Take or renew a producer's lease without a batch
+      description: >-
+        Requests are ordered by their sequence numbers, so a delayed one neither takes a lease that was given back, nor
+        ends a newer one. A day after its lease has ended, a name can take one with any number. A name with a lease may
+        not hold any of `/ \ % ; ? #`. A site has at most 50,000 leases, and a new one beyond that is 429. It takes none
+        before its `since`.
       security: [{ingest: []}]
       parameters:
         - {name: Skycube-Sequence, in: header, required: true, description: The number of the producer's next batch., schema: {type: integer, minimum: 0}}
@@ -133,6 +160,7 @@ paths:
     get:
       tags: [site]
       summary: A sample of the lines that this node rejected
+      description: The last 200 since its start, up to ten from each batch, each with its first 1,000 bytes.
       responses:
         "200":
           description: Newest first.
@@ -183,7 +211,11 @@ paths:
     put:
       tags: [hub]
       summary: Add or replace a standing query
-      description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB, or 40,000 replacements or 16 MiB whose windows are kept.
+      description: >-
+        A name is 1 to 63 letters, digits, `_`, `.` and `-`, and begins with a letter or a digit. It is 422 if the catalog
+        would have more than 20,000 queries or 8 MiB, or 40,000 replacements or 16 MiB whose windows are kept. A query
+        takes the bytes of its SQL, its name and its owner's name, and about 30 more. Hubs that have each filled the
+        catalog while apart keep all queries of both.
       parameters:
         - {name: replace, in: query, description: "A definition that differs, or whose lookup has a new version, is replaced from the next window on.", schema: {type: boolean}}
         - {name: dry_run, in: query, description: It only checks the definition and its readers and the room for it., schema: {type: boolean}}
@@ -201,7 +233,11 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [hub]
-      summary: Delete a query, as its owner or with operator.token
+      summary: Delete a query, as its owner or an admin
+      description: >-
+        With `id`, a repeat is 204 again, or 404 after 1,000 later deletions. Without, a repeat is 404, or 409 if it may be
+        meant for another query of that name: one that was deleted, however long ago, or one that had the name when an
+        earlier try reached this hub. Once 200,000 different names have been deleted, every DELETE takes `id`.
       parameters:
         - name: id
           in: query
@@ -256,6 +292,10 @@ paths:
     get:
       tags: [hub]
       summary: Follow many queries on one stream
+      description: >-
+        It is 404 if a name is unknown, or no longer has that ID. An event's `id` is the end of the oldest window whose
+        final the reader may lack. A `deleted` event has `{"query": NAME}`, and the stream goes on while any query is
+        left. A hub follows 200,000 queries on all its streams together, and more are 429.
       parameters:
         - {name: queries, in: query, required: true, description: "`NAME` or `NAME:ID` for each, with commas between them.", schema: {type: string}}
         - {$ref: "#/components/parameters/limit"}
@@ -275,6 +315,12 @@ paths:
     get:
       tags: [hub]
       summary: Scrape a query's latest answer
+      description: >-
+        The metrics are skycube_answer_value, _low, _high, _maybe, _final, _exact, _rows, _rows_omitted, _unlisted_low,
+        _unlisted_high, _window_end_timestamp_seconds, and _sites with the states covered, complete, missing,
+        written_off, data_loss and silent_producers. A null value has no sample, but may have bounds. A scrape has up to
+        64 MB, or a 32nd of the hub's heap if that is less. A hub makes two scrapes of over 1,000 rows at a time for one
+        token. Another waits up to 5 s, and is then 429.
       parameters:
         - {$ref: "#/components/parameters/name"}
         - name: limit
@@ -407,6 +453,11 @@ paths:
     post:
       tags: [hub, site]
       summary: Answer one query over a span of the past
+      description: >-
+        A hub's catalog has room for 1,000 questions and 4 MiB, beyond which they are 503. A hub drops a question 15 s
+        after its client has closed or half-closed the connection. At a site node, a question is 422 if its result would
+        not fit the memory, and 503 when its timeout passes. As for an export, the node first catches up with its leader,
+        an expired span is 410, and the header Skycube-Site makes a node of another site reply 421.
       parameters:
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/cursor"}
@@ -426,7 +477,8 @@ paths:
                 sql: {type: string}
                 from: {type: integer, multipleOf: 5000, description: "By default, the lower limit that WHERE sets on ts."}
                 to: {type: integer, multipleOf: 5000, description: "By default, the newest time that is sealed."}
-                timeout: {$ref: "#/components/schemas/Duration", default: 10s}
+                timeout: {$ref: "#/components/schemas/Duration", default: 10s, description: Up to an hour.}
+                wait_for_missing: {type: boolean, default: false, description: Whether a hub waits for a site that has been unreachable for 15 s.}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         default: {$ref: "#/components/responses/Problem"}
@@ -434,6 +486,7 @@ paths:
     get:
       tags: [hub]
       summary: List the alerts, the firing ones first
+      description: It is 503 while the hub catches up.
       parameters:
         - {name: name, in: query, description: Only those with this alertname., schema: {type: string}}
         - {name: limit, in: query, description: The most alerts to list. The counts are of all., schema: {type: integer, minimum: 0}}
@@ -467,6 +520,11 @@ paths:
     put:
       tags: [hub]
       summary: Add dimensions, levels and measures for good, with an administrator's token
+      description: >-
+        It is 200 also if they were there already, and 400 if the body is no valid schema. It is 409, and adds nothing,
+        if the body removes, renames or changes a column, changes the order of the founding fields, adds `event_ts`, or
+        has over 256 columns. It is 503 while the other hub or a quorum of the sites is out of reach, and asking again is
+        safe.
       parameters: [{name: erase, in: query, description: "The added dimensions, with commas between them, that `rollup: false` may erase from the roll-up.", schema: {type: string}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
       responses:
@@ -476,6 +534,10 @@ paths:
     put:
       tags: [hub]
       summary: Add, retire or move a site, with an administrator's token
+      description: >-
+        A time that is left out stays as it is. For this and every other change of a site, a time of ten digits looks
+        like seconds and is 400, a 503 says whether the change may yet take effect, and asking again is safe. At most 256
+        such requests wait.
       parameters: [{name: site, in: path, required: true, schema: {type: string}}]
       requestBody:
         required: true
@@ -509,7 +571,7 @@ paths:
       parameters: [{name: site, in: path, required: true, schema: {type: string}}]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [from], properties: {from: {type: integer}}}}}
+        content: {application/json: {schema: {type: object, required: [from], properties: {from: {type: integer, description: It is rounded down to 5 s.}}}}}
       responses:
         "200":
           description: Windows that end after `from` no longer wait for the site.
@@ -580,12 +642,12 @@ components:
     lineMap: {name: map, in: query, description: "Lines of a format file, with semicolons between them.", schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
-    sort: {name: sort, in: query, description: A column by which all rows are sorted before they are paged., schema: {type: string}}
+    sort: {name: sort, in: query, description: "A column by which all rows are sorted before they are paged. Text sorts by its UTF-8 bytes, and a bounded value by its estimate. Ties go by all columns, left to right. A node sorts or searches two long answers at a time for one token. Another waits up to 20 s, and is then 429.", schema: {type: string}}
     order: {name: order, in: query, description: Of `sort`. Nulls come last either way., schema: {enum: [asc, desc], default: asc}}
-    search: {name: search, in: query, description: "Only rows with a text that contains this, in any case, or with just this number.", schema: {type: string, maxLength: 1000}}
+    search: {name: search, in: query, description: "Only rows with a text that contains this, in any case, or with an exact number that equals it. It may also be a time such as `2027-01-08 09:00:00`, in UTC, or a fraction as the console rounds it. `row_count` counts only those rows, but `unlisted` and `rollups` stay those of the whole answer.", schema: {type: string, maxLength: 1000}}
     heading: {name: heading, in: query, description: "`short` gives `coverage` in place of `sites`.", schema: {enum: [full, short], default: full}}
     offset: {name: offset, in: query, description: How many rows to skip., schema: {type: integer, minimum: 0, maximum: 100000, default: 0}}
-    cursor: {name: cursor, in: query, description: From the page before. It is for the same node. That of a final answer also works at the other hub or at another node of the same site., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: "From the page before, and null on the last page. It keeps that page's heading, sort and search, and is for the same node. That of a final answer also works at the other hub or at another node of the same site. The second page of millions of rows takes some seconds to sort.", schema: {type: string}}
     id: {name: id, in: query, description: The reply is 404 unless the name stands for the query with this id., schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}
 
@@ -603,8 +665,13 @@ components:
               slide: {$ref: "#/components/schemas/Duration"}
               refresh: {$ref: "#/components/schemas/Duration", default: 5s}
               live: {enum: [exact, bounded, on_demand], default: exact}
-              keep: {$ref: "#/components/schemas/Duration"}
-              since: {type: integer}
+              keep: {$ref: "#/components/schemas/Duration", description: "How long its finals are kept, be that more or less than retention.finals."}
+              since:
+                type: integer
+                description: >-
+                  Earlier windows are answered from this time on. Of those that are older than the retention of finals,
+                  the newest 10,000 within 400 days are computed at once. The others are computed once they are read, and
+                  streams skip them until they are final.
               lookups: {enum: [pinned, latest], default: pinned}
               shared: {type: boolean, default: false, description: Whether each token with a condition may read its own rows.}
               alert: {$ref: "#/components/schemas/AlertRule"}
@@ -714,13 +781,13 @@ components:
         created_at: {type: integer}
         view: {type: string, description: What sites total for it.}
         shared_with: {type: integer, description: How many other queries use its view.}
-        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: "What the views of all its parts have cost on the link in the last minute, both ways, by site. Each query that shares a view shows all of it. Beyond 25,000 pairs of a site and a query, the list and /metrics give only the sum, as the site `*`."}
+        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: "What the views of all its parts have cost on the link in the last minute, both ways, by site. Each query that shares a view shows all of it. Like queries that are reported together get even shares of their cost, which tells a little of how busy they all are. Beyond 25,000 pairs of a site and a query, the list and /metrics give only the sum, as the site `*`."}
         state: {type: string, description: "`running`, or `suspended: ` and the reason."}
         lacking_windows: {type: array, items: {type: integer}, description: The starts of the first 100 windows that it lacks while suspended.}
     Texts: {type: object, additionalProperties: {type: string}}
     AlertRule:
       type: object
-      description: Makes each row of the query's answers an alert.
+      description: Makes each row of the query's answers an alert. `for` may be up to 30 days, and there may be 32 labels and 32 annotations.
       properties:
         for: {$ref: "#/components/schemas/Duration", default: 0s}
         labels: {$ref: "#/components/schemas/Texts"}
@@ -836,7 +903,7 @@ components:
         written_off: {$ref: "#/components/schemas/Names"}
         drained: {$ref: "#/components/schemas/Names"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        row_count: {type: integer}
+        row_count: {type: integer, description: The rows of all pages.}
         cursor: {type: [string, "null"]}
         unlisted: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Bounds"}]}
         rollups: {type: array, items: {$ref: "#/components/schemas/Row"}}

@@ -6,7 +6,7 @@ import {call, pause, queryPath, stream} from './api.js';
 import {ChartedRows} from './charted.js';
 import {coloursOf} from './colours.js';
 import {byId, hasSelectedText, isPressed, show, showCard} from './dom.js';
-import {bytes, costOf, counted, millisOf, moment, plain} from './format.js';
+import {costOf, counted, isSharedWithReader, millisOf, moment, plain} from './format.js';
 import {mayLimitTime} from './investigation.js';
 import {investigateAnswer} from './records.js';
 import {PAGE_ROWS, firstSelection, pageParameters, sortedBy} from './selection.js';
@@ -62,7 +62,7 @@ export function updateQuery(query) {
     followQuery(query, view.hubTime, {pinned: view.pinned, until: view.until});
   } else {
     show('answer-about', `${query.window} windows every ${query.slide} · ${query.owner}`,
-      query.view === '' && query.shared ? ' · your own rows of a shared query' : ` · ${bytes(costOf(query))} a minute on the links`,
+      isSharedWithReader(query) ? ' · your own rows of a shared query' : ` · ${costOf(query, ' a minute on the links')}`,
       query.shared_with > 0 && `, shared with ${counted(query.shared_with, 'other')}`,
       query.alert && ` · each row is an alert${query.alert.for === '0s' ? '' : ` after ${query.alert.for}`}`);
   }
@@ -268,7 +268,7 @@ function draw() {
   byId('newest').hidden = !view.pinned && !view.until;
   byId('search').hidden = Boolean(view.isRemoved);
   byId('trace').hidden = !view.plan?.at_sites.length;
-  byId('remove').hidden = !view.query || view.isRemoved;
+  byId('remove').hidden = !view.query || view.isRemoved || isSharedWithReader(view.query);
   const page = view.paging ? view.paging.answer : shown;
   const colours = coloursOf(series);
   drawAnswer(page, {...view, colours: new Map(series.map((key, place) => [key, colours[place]])), onRow: view.query && toggle,

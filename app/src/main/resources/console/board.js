@@ -166,7 +166,8 @@ function viewOf(panel, place, marked) {
     marked,
     onFilter: filter => change(({filters}) => ({filters: withFilter(filters, filter)})),
     onSpan: (from, to) => change(() => ({from, to})),
-    onMove: steps => change(({panels}) => ({panels: panels.toSpliced(place, 1).toSpliced(Math.max(0, place + steps), 0, panels[place])})),
+    onMove: (steps, tool) => change(({panels}) => ({panels: panels.toSpliced(place, 1).toSpliced(Math.max(0, place + steps), 0, panels[place])}))
+      .then(() => byId(`panel-${place + steps}-${tool}`)?.focus()),
     onRemove: () => change(({panels}) => ({panels: panels.toSpliced(place, 1)})),
   });
 }

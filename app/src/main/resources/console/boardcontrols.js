@@ -18,7 +18,8 @@ import {filterText, metricsOf, typedValue, widened, withFilter} from './investig
  * @property {(title: string, where: string) => unknown} showLines
  */
 
-const SPANS = ['5m', '10m', '30m', '1h', '6h', '24h', '168h', '720h'];
+/** As the hub writes them, or a span would be listed twice. */
+const SPANS = ['5m', '10m', '30m', '1h', '6h', '24h', '7d', '30d'];
 
 /** @type {BoardActions} */
 let actions;

@@ -17,7 +17,7 @@ import {coverage, extentOf, linesTable, table} from './table.js';
  * @property {{start: number, end: number}} [marked] the window of the alert that led here
  * @property {(filter: Filter) => void} onFilter
  * @property {(from: number, to: number) => void} onSpan
- * @property {(steps: number) => void} onMove
+ * @property {(steps: number, tool: string) => void} onMove
  * @property {() => void} onRemove
  */
 
@@ -38,7 +38,7 @@ export class PanelView {
       html('button', {id: `${id}-${name}`, class: 'tool', title: words, 'aria-label': `${words}: ${panel.title}`, click}, sign);
     this.element = html('article', {id, class: `panel ${panel.show}-panel`},
       html('div', {class: 'title'}, html('h3', {}, value(panel.title)),
-        tool('earlier', '←', 'Move it forward', () => board.onMove(-1)), tool('later', '→', 'Move it back', () => board.onMove(1)),
+        tool('earlier', '←', 'Move it forward', () => board.onMove(-1, 'earlier')), tool('later', '→', 'Move it back', () => board.onMove(1, 'later')),
         tool('remove', '✕', 'Remove this panel', board.onRemove)),
       panel.show === 'chart'
         ? [html('div', {id: `${id}-chart`, class: 'chart'}), html('p', {id: `${id}-series`, class: 'legend series'}), html('p', {id: `${id}-gaps`, class: 'quiet'})]

@@ -58,11 +58,12 @@ export function drawChart(chart) {
     onHover: time => showLegend(time === undefined ? windows.findIndex(answer => idOf(chart, answer) === document.activeElement?.id) : placeAt(time)),
     onDrag: onSpan && ((from, to) => onSpan(starts[Math.max(0, placeAt(from))], starts[Math.max(0, placeAt(to))] + slide))});
   const entry = windows.find(answer => isMarked(chart, answer)) ?? windows.at(-1);
+  // Drawing the legend again would remove the name that Tab is about to reach.
+  const blur = (/** @type {any} */ event) => byId(`${prefix}series`).contains(event.relatedTarget) || showLegend(-1);
   showLegend(-1);
   area.querySelector('.windows')?.remove();
   area.append(html('div', {class: 'windows', role: 'group', 'aria-label': `${column} by window`, keydown: moveByArrows('ArrowLeft', 'ArrowRight')},
-    windows.map((answer, place) => slot(chart, answer, steps[place], span,
-      {tabindex: answer === entry ? 0 : -1, focus: () => showLegend(place), blur: () => showLegend(-1)}))));
+    windows.map((answer, place) => slot(chart, answer, steps[place], span, {tabindex: answer === entry ? 0 : -1, focus: () => showLegend(place), blur}))));
   if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({preventScroll: true});
   show(`${prefix}gaps`, windows.some((answer, place) => (answer.unlisted || answer.mayLackRows) && steps[place].includes(undefined))
     && 'A gap is not a zero: the row may lie beyond the first page of that window, or the sites have yet to name it.');

@@ -62,7 +62,12 @@ export const inUnit = (unit, suffix = '') => (cell, mode) => {
   return `${short(amount / 1e3 ** power, mode)} ${PREFIXES[power + 3]}${unit === 'bytes' ? 'B' : 's'}${suffix}`;
 };
 
-export const costOf = (/** @type {any} */ query) => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
+/** A customer reads its own rows of such a query, but is not told its cost and cannot remove it. */
+export const isSharedWithReader = (/** @type {any} */ query) => query.view === '' && Boolean(query.shared);
+
+/** @type {(query: any, per?: string) => string} */
+export const costOf = (query, per = '/min') =>
+  isSharedWithReader(query) ? 'shared with you' : bytes(Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0)) + per;
 
 export const pairs = (/** @type {Record<string, string>} */ texts) => Object.entries(texts).map(([name, text]) => `${name}=${value(text)}`).join('  ');
 
@@ -72,7 +77,7 @@ export function duration(millis) {
     : seconds < 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
 }
 
-export const millisOf = text => parseInt(text) * {ms: 1, s: 1e3, m: 6e4, h: 36e5}[text.replace(/\d/g, '')];
+export const millisOf = text => parseInt(text) * {ms: 1, s: 1e3, m: 6e4, h: 36e5, d: 864e5}[text.replace(/\d/g, '')];
 
 export const clock = millis => new Date(millis).toISOString().slice(11, 19);
 

@@ -7,7 +7,7 @@ import {call, pause, queryPath, untilAnswered} from './api.js';
 import {openBoard, prepareBoards} from './board.js';
 import {byId, hasSelectedText, html, isPressed, show, showCard} from './dom.js';
 import {openEditor} from './editor.js';
-import {bytes, costOf, counted} from './format.js';
+import {costOf, counted} from './format.js';
 import {boardOfAlert} from './incident.js';
 import {schemaOf} from './investigation.js';
 import {prepareOverview, refreshCosts, showFinals, showUnjudged} from './overview.js';
@@ -157,7 +157,7 @@ async function fetchListing() {
 function listQueries() {
   const {queries, matching} = listing;
   show('queries', queries.map(query => html('button', {id: `query-${query.id}`, 'aria-current': query.id === shownQuery()?.id, click: () => select(query)},
-    html('span', {}, query.name), html('span', {class: 'quiet'}, `${bytes(costOf(query))}/min`))),
+    html('span', {}, query.name), html('span', {class: 'quiet'}, costOf(query)))),
   matching > queries.length && html('p', {class: 'quiet'}, `${counted(matching - queries.length, 'more query', 'more queries')}; type to find one.`));
 }
 

@@ -2,7 +2,7 @@
 
 import {call} from './api.js';
 import {byId, hasSelectedText, html, isPressed, pressed, show} from './dom.js';
-import {bytes, costOf, counted, duration, some, value} from './format.js';
+import {costOf, counted, duration, some, value} from './format.js';
 import {wordFor} from './sites.js';
 
 /** @import {Counts} from './alerts.js' */
@@ -66,7 +66,7 @@ export async function refreshCosts() {
   suspended = stopped;
   showRows('costliest', costliest.queries.map((query, place) => [linkTo(`costliest-${place}`, query.name),
     html('td', {class: 'why'}, query.owner, query.shared_with > 0 && ` · shared with ${counted(query.shared_with, 'other')}`),
-    html('td', {class: 'number'}, `${bytes(costOf(query))}/min`)]), costliest.queries.length, 'There is no query yet.');
+    html('td', {class: 'number'}, costOf(query))]), costliest.queries.length, 'There is no query yet.');
   byId('suspended-part').hidden = stopped.matching === 0;
   showRows('suspended', stopped.queries.slice(0, LISTED).map((query, place) => [linkTo(`suspended-${place}`, query.name), html('td', {class: 'why'}, value(query.state))]),
     stopped.matching, '');

@@ -197,12 +197,23 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
         }
     }
 
-    void discard(ChildProcess child) {
+    /**
+     * The session that has used a child up keeps its owner's place until the next child is ready. Otherwise that owner would take the
+     * idle children, and leave the starts to the others.
+     */
+    void replace(ChildProcess child, Runnable freePlace) {
+        if (isClosed) {
+            discard(child);
+            freePlace.run();
+        } else {
+            child.kill();
+            launch(freePlace);
+        }
+    }
+
+    private void discard(ChildProcess child) {
         child.kill();
         unstarted.release();
-        if (limits.threads() > 1 && !isClosed) {
-            prestart(); // A large scan nearly always uses its child up, and the next one should not wait for a start.
-        }
     }
 
     /** Children start in the background, so a session takes whichever is free first. It never gives up while one is starting. */
@@ -241,12 +252,16 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
 
     private void startChild() {
         if (unstarted.tryAcquire()) {
-            starting.incrementAndGet();
-            Thread.startVirtualThread(this::runChild);
+            launch(() -> {});
         }
     }
 
-    private void runChild() {
+    private void launch(Runnable afterStart) {
+        starting.incrementAndGet();
+        Thread.startVirtualThread(() -> runChild(afterStart));
+    }
+
+    private void runChild(Runnable afterStart) {
         ChildProcess child;
         try {
             child = ChildProcess.start(limits, CHILD_CODE);
@@ -257,6 +272,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
             return;
         } finally {
             starting.decrementAndGet();
+            afterStart.run();
         }
         retireOnceIdle(child);
     }

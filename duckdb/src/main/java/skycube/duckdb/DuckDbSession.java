@@ -172,14 +172,14 @@ public final class DuckDbSession implements AutoCloseable {
         }
         if (isDecided.compareAndSet(false, true) && !isChildSpoilt && pool.hasRoomForAnotherSession(child)) {
             pool.giveBack(child);
+            afterClose.run();
         } else {
-            pool.discard(child);
+            pool.replace(child, afterClose);
         }
         closed.countDown();
         if (hasRoomForLargeStatement) {
             pool.largeStatements().giveBack(owner, 1);
         }
-        afterClose.run();
     }
 
     private void createView(Table table, IntFunction<String> value, String source) {

@@ -187,6 +187,27 @@ class DuckDbPoolTest {
         }
     }
 
+    /** Only the child that was sent a table's version first knows the table, so that tells the children apart. */
+    @Test
+    void anOwnerWhoUsesChildrenUpLeavesTheOthersTheirRunningChild() throws Exception {
+        List<TypedColumn> columns = List.of(new TypedColumn("n", "BIGINT"));
+        try (var pool = new DuckDbPool(new DuckDbPool.Limits(2, 64 << 20, 1 << 20))) {
+            for (long n : List.of(1L, 2L)) {
+                var isAbandoned = new AtomicBoolean();
+                try (var greedy = pool.shareOf("shop").open(LONG_ENOUGH, isAbandoned::get)) {
+                    try (var other = pool.shareOf("operator").open(LONG_ENOUGH, () -> false)) {
+                        other.load(new Table("", "kept", columns, List.of(List.of(n)), Optional.of("first")));
+                        assertThat(other.query("FROM kept")).containsExactly(List.of(1L));
+                    }
+                    isAbandoned.set(true);
+                    assertThat(catchThrowableOfType(DuckDbException.class, () -> greedy.query(ENDLESS))
+                                    .kind())
+                            .isEqualTo(TOO_SLOW);
+                }
+            }
+        }
+    }
+
     @Test
     void aBusyChildEndsWithItsParent() throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();

@@ -11,6 +11,11 @@ import skycube.cube.Now;
  * If that time was longer than a round trip and the {@linkplain #QUEUE_MILLIS allowed queue}, the link was the limit,
  * and the sample is its rate. If it was shorter, the link is at least that fast. A full window therefore grows while
  * the link has room and shrinks when it has not, with no separate probing: backfill is the probe.
+ *
+ * <p>An end at which messages wait is short of CPU, and also has pauses that it cannot measure. Those look like a queue, and
+ * would make a small message show a very thin link. So a sample lowers the rate only if it is {@linkplain #TELLING_BYTES large}
+ * or later than a {@linkplain #pauseMillis likely pause}, and the window always has room for such a sample. Otherwise a low
+ * estimate would keep the messages small, and they would keep it low.
  */
 public final class LinkCongestionController implements LinkControl {
     private static final long QUEUE_MILLIS = 200;
@@ -26,7 +31,9 @@ public final class LinkCongestionController implements LinkControl {
     /** Links are seldom thinner than 2 Mbit/s. A rate below that more often comes of a moment without CPU. */
     private static final double THIN_RATE = 250_000;
     /** The delay of a smaller message says more about the far end's disk than about the link. */
-    private static final long TELLING_BYTES = 8_000;
+    private static final long SMALL_BYTES = 8_000;
+    /** Less than this crosses a link of {@link #THIN_RATE} within the allowed queue. */
+    private static final long TELLING_BYTES = 50_000;
 
     /** No garbage collection stops either end for this long. */
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
@@ -36,6 +43,7 @@ public final class LinkCongestionController implements LinkControl {
 
     private static final long PROOF_MILLIS = 2_000;
     private static final double FADE_MILLIS = 90_000;
+    private static final double PAUSE_FADE_MILLIS = 30_000;
 
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
@@ -55,6 +63,10 @@ public final class LinkCongestionController implements LinkControl {
     private double usualBytes;
 
     private long usualAt;
+    /** Twice the longest that a message has lately waited at either end. */
+    private double pauseMillis;
+
+    private long acknowledgedAt;
 
     @Override
     public long bytesPerSecond() {
@@ -62,10 +74,16 @@ public final class LinkCongestionController implements LinkControl {
     }
 
     @Override
+    public long roundTripMillis() {
+        return roundTripMillis;
+    }
+
+    @Override
     public boolean hasRoom() {
         // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
         double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
-        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000
+        double leastWindow = Math.min(TELLING_BYTES, Math.max(LEAST_RATE, trusted) * pauseMillis / 1_000);
+        return inFlight < Math.max(leastWindow, trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000)
                 && inFlight < Math.max(FIRST_BURST_BYTES, 2 * provenBytes);
     }
 
@@ -92,17 +110,16 @@ public final class LinkCongestionController implements LinkControl {
             provenAt = now.elapsed();
         }
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
-        roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
+        roundTripMillis = Math.min(millis, roundTripMillis + (bytes < SMALL_BYTES ? 10 : 0));
         long queued = millis - roundTripMillis;
-        rate = queued <= QUEUE_MILLIS ? Math.max(rate, rateBeforeWaiting) : rate;
-        rateBeforeWaiting = 0;
+        onAcknowledged(flight, queued, now);
         double sample = sampleOf(flight, now);
         if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
             raiseTo(sample);
             usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
             usualAt = now.elapsed();
-            slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
-        } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            slowSamples = bytes >= SMALL_BYTES ? 0 : slowSamples;
+        } else if (bytes >= (queued > pauseMillis ? Math.min(SMALL_BYTES, rate / 2) : TELLING_BYTES)) {
             onSlow(sample, flight, now);
         }
     }
@@ -113,23 +130,32 @@ public final class LinkCongestionController implements LinkControl {
             onDelivered(flight, now);
         } else {
             inFlight -= flight.bytes();
+            onAcknowledged(flight, now.since(flight.sentAt()) - roundTripMillis, now);
             // Or a rate that has once fallen would stay down for as long as this end is busy.
             raiseTo(sampleOf(flight, now));
         }
     }
 
     /**
-     * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have
-     * been hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
+     * The oldest message on a live connection is still not acknowledged. The link may be slow, and waiting for the proof
+     * would queue a minute of frames behind it. If the hub was only busy, its acknowledgement says so.
      */
     @Override
     public void onWaiting(Flight flight, Now now) {
         long millis = now.since(flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
-        if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+        if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(SMALL_BYTES, rate / 2)) {
             rateBeforeWaiting = Math.max(rateBeforeWaiting, rate);
             rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
         }
+    }
+
+    private void onAcknowledged(Flight flight, long queuedMillis, Now now) {
+        double faded = pauseMillis / (1 + now.since(acknowledgedAt) / PAUSE_FADE_MILLIS);
+        pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(faded, 2.0 * flight.waitedMillis()));
+        acknowledgedAt = now.elapsed();
+        rate = queuedMillis <= Math.max(QUEUE_MILLIS, pauseMillis) ? Math.max(rate, rateBeforeWaiting) : rate;
+        rateBeforeWaiting = 0;
     }
 
     private void raiseTo(double sample) {

@@ -7,21 +7,37 @@ import skycube.cube.Now;
  * others.
  */
 public interface LinkControl {
-    /** One message on its way. */
-    record Flight(long bytes, long bytesAhead, long sentAt) {
+    /**
+     * One message on its way.
+     *
+     * @param waitedMillis the time that it is known to have spent at either end, by which {@code sentAt} has been moved
+     */
+    record Flight(long bytes, long bytesAhead, long sentAt, long waitedMillis) {
+        public Flight(long bytes, long bytesAhead, long sentAt) {
+            this(bytes, bytesAhead, sentAt, 0);
+        }
+
         /** An earlier message would have been acknowledged by then, had it not waited. If this one left later, it was not behind it. */
         public Flight given(Flight earlier, long crossedAt) {
-            return sentAt < crossedAt ? this : new Flight(bytes, Math.max(0, bytesAhead - earlier.bytes), sentAt);
+            return sentAt < crossedAt
+                    ? this
+                    : new Flight(bytes, Math.max(0, bytesAhead - earlier.bytes), sentAt, waitedMillis);
         }
 
         /** As if it had left that much later, because it spent that time waiting at one end. */
-        public Flight without(long waitedMillis) {
-            return new Flight(bytes, bytesAhead, sentAt + Math.max(0, waitedMillis));
+        public Flight without(long millis) {
+            long waited = Math.max(0, millis);
+            return new Flight(bytes, bytesAhead, sentAt + waited, waitedMillis + waited);
         }
     }
 
     /** What messages should be sized to. */
     long bytesPerSecond();
+
+    /** What the quickest message takes, or 0 if that is not measured. */
+    default long roundTripMillis() {
+        return 0;
+    }
 
     /** Whether another message may go now. */
     boolean hasRoom();

@@ -27,6 +27,7 @@ public final class Session {
     private static final long HELD_UP_MILLIS = 3_000;
 
     private final Connection connection;
+    private final boolean isSite;
     private final long openedAt;
     private final Catalog greetedWith;
     /** Those that were received and are not yet confirmed. */
@@ -49,6 +50,10 @@ public final class Session {
     /** When it last confirmed a piece of the peer's catalog, or had none to confirm. */
     private long keptUpAt;
 
+    /** It goes in place of the next pulse, since a write of its own would cost five times its bytes. */
+    private @Nullable Message unhurried;
+
+    private long unhurriedSince;
     private long sentAt;
     private long toldTimeAt = Now.LONG_AGO;
     private boolean isPaddingUnderWay;
@@ -59,10 +64,12 @@ public final class Session {
 
     private long answeredRequest;
     private @Nullable ChangesWanted peersRequest;
+    private boolean hasRepliedToRequest;
 
     /** The arguments after the first are those of the {@link Hello}. */
     public Session(Connection connection, String self, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         this.connection = connection;
+        this.isSite = term > 0;
         this.openedAt = now.elapsed();
         this.keptUpAt = now.elapsed();
         this.greetedWith = catalog;
@@ -137,11 +144,14 @@ public final class Session {
         return answeredRequest >= request && unstored.isEmpty();
     }
 
-    /** Asks the peer for the latest changes of its catalog, unless a request of that number or a later one has gone. */
+    /**
+     * Asks the peer for the latest changes of its catalog, unless a request of that number or a later one has gone. A site asks at
+     * every seal, so after the first its requests and their replies wait for the next pulse.
+     */
     public void requestChanges(long request, Now now) {
         if (request > ownRequest) {
+            sendOrPutOff(new ChangesWanted(request), isSite && ownRequest > 0, now);
             ownRequest = request;
-            send(new ChangesWanted(request), now);
         }
     }
 
@@ -255,7 +265,8 @@ public final class Session {
             return transmit(encoded.bytes(), now);
         });
         if (peersRequest != null && sender.hasSentAll(durable)) {
-            send(new ChangesSent(peersRequest.request()), now);
+            sendOrPutOff(new ChangesSent(peersRequest.request()), peerTerm() > 0 && hasRepliedToRequest, now);
+            hasRepliedToRequest = true;
             peersRequest = null;
         }
         if (unanswered != null) {
@@ -266,7 +277,11 @@ public final class Session {
 
     /** Tells the peer this end's elapsed time, unless it has lately been told. */
     public void tellElapsedTime(Now now) {
-        if (now.since(toldTimeAt) >= PeerClockTranslator.READING_GAP_MILLIS) {
+        tellElapsedTimeAfter(PeerClockTranslator.READING_GAP_MILLIS, now);
+    }
+
+    private void tellElapsedTimeAfter(long gapMillis, Now now) {
+        if (now.since(toldTimeAt) >= gapMillis) {
             toldTimeAt = now.elapsed();
             send(new SessionMessage.ElapsedTime(now.elapsed()), now);
         }
@@ -287,14 +302,32 @@ public final class Session {
         return isPaddingUnderWay;
     }
 
-    /** Answers the peer's padding, and sends a pulse if nothing has been sent for that long. */
+    /** Answers the peer's padding, and sends something if nothing has been sent for that long. A pulse goes only if nothing else is soon due. */
     public void keepAlive(long everyMillis, Now now) {
         if (owesPaddingHeard) {
             owesPaddingHeard = false;
             send(new SessionMessage.PaddingHeard(), now);
         }
+        boolean isSilent = now.since(sentAt) >= everyMillis;
+        if (isSilent && toldTimeAt != Now.LONG_AGO) {
+            tellElapsedTimeAfter(PeerClockTranslator.READING_GAP_MILLIS - everyMillis, now);
+        }
+        if (unhurried != null && (isSilent || now.since(unhurriedSince) >= everyMillis)) {
+            send(unhurried, now);
+            unhurried = null;
+        }
         if (now.since(sentAt) >= everyMillis) {
             send(new Pulse(), now);
+        }
+    }
+
+    /** A message that is put off replaces the one that waits. */
+    private void sendOrPutOff(Message message, boolean canWait, Now now) {
+        if (canWait) {
+            unhurriedSince = unhurried == null ? now.elapsed() : unhurriedSince;
+            unhurried = message;
+        } else {
+            send(message, now);
         }
     }
 

@@ -23,6 +23,7 @@ final class LinkCongestionControllerTest {
         double busyUntil;
         long delivered;
         long longestQueueMillis;
+
         boolean isBold = true;
 
         Link(long roundTripMillis) {
@@ -50,6 +51,18 @@ final class LinkCongestionControllerTest {
             }
             return (double) delivered / bytesPerSecond / seconds;
         }
+    }
+
+    @Test
+    void smallMessagesThatABusyEndDelaysDoNotLowerTheRate() {
+        LinkCongestionController congestion = new Link(100).congestion;
+        long firstRate = congestion.bytesPerSecond();
+
+        for (long now = 0; now < 50_000; now += 5_000) {
+            congestion.onDelivered(congestion.onSent(10_000, new Now(now, 0)).without(1_000), new Now(now + 2_000, 0));
+        }
+
+        assertThat(congestion.bytesPerSecond()).isEqualTo(firstRate);
     }
 
     @Test

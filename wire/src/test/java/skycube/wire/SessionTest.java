@@ -8,7 +8,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,26 @@ final class SessionTest {
                 .toList()));
     }
 
+    @Test
+    void aSitesRequestsAtItsSealsAndTheHubsTimeGoInPlaceOfPulses() {
+        var hub = new End(Catalog.EMPTY);
+        var site = new End(Catalog.EMPTY, 1);
+
+        for (; time < 60_000; time += 20) {
+            var now = new Now(time, time);
+            site.turn(hub);
+            site.session.requestChanges(1 + time / 5_000, now);
+            site.session.keepAlive(4_000, now);
+            hub.turn(site);
+            hub.session.tellElapsedTime(now);
+            hub.session.keepAlive(1_500, now);
+            assertThat(site.session.answeredRequest()).isGreaterThanOrEqualTo(time < 300 ? 0 : (time - 1_000) / 5_000);
+        }
+
+        assertThat(site.turnsWithWrites).hasSizeLessThanOrEqualTo(2 + 60_000 / 4_000);
+        assertThat(hub.turnsWithWrites).hasSizeLessThanOrEqualTo(2 + 60_000 / 1_500);
+    }
+
     private void run(End one, End other, long millis) {
         for (long until = time + millis; time < until; time += 20) {
             one.turn(other);
@@ -202,6 +224,7 @@ final class SessionTest {
 
     private final class End implements Connection {
         final Deque<Travelling> sent = new ArrayDeque<>();
+        final Set<Long> turnsWithWrites = new HashSet<>();
         final Session session;
         Catalog catalog;
         boolean stores = true;
@@ -210,8 +233,12 @@ final class SessionTest {
         long longestWaitMillis;
 
         End(Catalog catalog) {
+            this(catalog, 0);
+        }
+
+        End(Catalog catalog, long term) {
             this.catalog = catalog;
-            session = new Session(this, "end", 0, catalog, false, new Now(time, time));
+            session = new Session(this, "end", term, catalog, false, new Now(time, time));
         }
 
         void turn(End other) {
@@ -226,6 +253,7 @@ final class SessionTest {
         @Override
         public void send(byte[] message) {
             bytesSent += message.length;
+            turnsWithWrites.add(time);
             linkFreeAt = Math.max(linkFreeAt, time) + message.length / BYTES_PER_MILLI;
             longestWaitMillis = Math.max(longestWaitMillis, linkFreeAt - time);
             sent.add(new Travelling(linkFreeAt + DELAY_MILLIS, message));

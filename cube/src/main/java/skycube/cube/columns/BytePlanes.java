@@ -37,24 +37,33 @@ final class BytePlanes {
         writePlanes(savedBits > 0 ? differences : plain, compresses, out);
     }
 
-    static long[] read(int rows, ByteReader in) {
+    /** Gives the first {@code wanted} of that many rows. */
+    static long[] read(int rows, int wanted, ByteReader in) {
         long base = in.signed();
         long step = in.varint();
         boolean isDifferences = in.flag();
-        long[] values = new long[rows];
+        long[] values = new long[wanted];
         for (int plane = 0, planes = in.below(Long.BYTES + 1); plane < planes; plane++) {
-            byte[] bytes = readBytes(rows, in);
-            for (int row = 0, shift = plane * Byte.SIZE; row < rows; row++) {
-                values[row] |= (bytes[row] & 0xffL) << shift;
+            addPlane(readBytes(rows, in), plane * Byte.SIZE, values);
+        }
+        if (isDifferences) {
+            long last = base;
+            for (int row = 0; row < values.length; row++) {
+                last += step * ZigZag.decode(values[row]);
+                values[row] = last;
+            }
+        } else if (base != 0 || step != 1) {
+            for (int row = 0; row < values.length; row++) {
+                values[row] = base + step * values[row];
             }
         }
-        for (int row = 0; row < rows && isDifferences; row++) {
-            values[row] = ZigZag.decode(values[row]) + (row == 0 ? 0 : values[row - 1]);
-        }
-        for (int row = 0; row < rows && (base != 0 || step != 1); row++) {
-            values[row] = base + step * values[row];
-        }
         return values;
+    }
+
+    private static void addPlane(byte[] plane, int shift, long[] values) {
+        for (int row = 0; row < values.length; row++) {
+            values[row] |= (plane[row] & 0xffL) << shift;
+        }
     }
 
     static void writeBytes(byte[] plain, boolean compresses, ByteWriter out) {

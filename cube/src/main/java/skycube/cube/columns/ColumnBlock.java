@@ -29,6 +29,11 @@ public record ColumnBlock(int rows, List<byte[]> chunks) {
         return ValueColumn.decode(rows, chunks.get(place));
     }
 
+    /** Only the first {@code wanted} rows can be read from it. */
+    public ValueColumn column(int place, int wanted) {
+        return ValueColumn.decodeFirst(wanted, rows, chunks.get(place));
+    }
+
     /** The same rows with only those columns. */
     public ColumnBlock only(List<Integer> places) {
         return new ColumnBlock(rows, places.stream().map(chunks::get).toList());

@@ -88,9 +88,14 @@ public final class ValueColumn {
     }
 
     public static ValueColumn decode(int rows, byte[] chunk) {
+        return decodeFirst(rows, rows, chunk);
+    }
+
+    /** Only the first {@code wanted} of that many rows can be read from the result. */
+    public static ValueColumn decodeFirst(int wanted, int rows, byte[] chunk) {
         var in = new ByteReader(chunk);
         Kind kind = Kind.values()[in.below(Kind.values().length)];
-        long[] numbers = BytePlanes.read(rows, in);
+        long[] numbers = BytePlanes.read(rows, wanted, in);
         if (kind != Kind.DICTIONARY) {
             return new ValueColumn(kind, numbers, in.flag() ? BytePlanes.readBytes(rows, in) : NO_NULLS, NO_DICTIONARY);
         }
@@ -117,6 +122,15 @@ public final class ValueColumn {
     /** Whether that row has the same value as the one before it. */
     public boolean repeatsAt(int row) {
         return row > 0 && numbers[row] == numbers[row - 1] && isNull(row) == isNull(row - 1);
+    }
+
+    /** The first row behind that one which has another value, or else the limit. */
+    public int endOfRun(int row, int limit) {
+        int end = row + 1;
+        while (end < limit && repeatsAt(end)) {
+            end++;
+        }
+        return end;
     }
 
     /** For each row, the long, the double's bits, or the place in the {@link #dictionary}. */

@@ -1,5 +1,7 @@
 package skycube.hub.asks;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,8 +53,8 @@ public final class OpenWindowSteering {
             return awaited || !ahead.isEmpty();
         }
 
-        Wish of(SiteContribution site, List<GroupKey> notCurrent) {
-            return new Wish(plan, windowId, sieves, records, watch, notCurrent, needsOrders(site), awaited, ahead);
+        Wish ofSite(List<GroupKey> notCurrent, boolean needsOrders) {
+            return new Wish(plan, windowId, sieves, records, watch, notCurrent, needsOrders, awaited, ahead);
         }
     }
 
@@ -90,17 +92,18 @@ public final class OpenWindowSteering {
                     panel.stream().mapToLong(SiteContribution::records).sum(),
                     new WatchedGroups(names.getOrDefault(panel.getFirst().site(), List.of())),
                     List.of(),
-                    withholdingIn(panel) > 0,
+                    withholdingIn(plan, panel) > 0,
                     haste == Haste.MAKE_WAY,
                     aheadFor(plan, panel, focus, haste, sieves)));
         }
         boolean passes = gate.passes(
                 byPanel,
-                panels.stream().mapToLong(OpenWindowSteering::withholdingIn).sum());
-        return bySite(panels, byPanel, passes, inexactOf(evidence, focus));
+                panels.stream().mapToLong(panel -> withholdingIn(plan, panel)).sum());
+        return bySite(plan, panels, byPanel, passes, inexactOf(evidence, focus));
     }
 
     private static Map<String, Wish> bySite(
+            Plan plan,
             List<List<SiteContribution>> panels,
             List<Wish> byPanel,
             boolean isForAll,
@@ -109,7 +112,8 @@ public final class OpenWindowSteering {
         for (int panel = 0; (isForAll || !inexact.isEmpty()) && panel < panels.size(); panel++) {
             for (SiteContribution site : panels.get(panel)) {
                 if (!site.isComplete() && (isForAll || inexact.containsKey(site.site()))) {
-                    wishes.put(site.site(), byPanel.get(panel).of(site, inexact.getOrDefault(site.site(), List.of())));
+                    List<GroupKey> notCurrent = inexact.getOrDefault(site.site(), List.of());
+                    wishes.put(site.site(), byPanel.get(panel).ofSite(notCurrent, needsOrders(plan, site)));
                 }
             }
         }
@@ -128,14 +132,18 @@ public final class OpenWindowSteering {
                                 && totals.ratioCeilings().ratios().findAny().isEmpty());
     }
 
-    private static long withholdingIn(List<SiteContribution> panel) {
-        return panel.stream().filter(OpenWindowSteering::needsOrders).count();
+    private static long withholdingIn(Plan plan, List<SiteContribution> panel) {
+        return panel.stream().filter(site -> needsOrders(plan, site)).count();
     }
 
-    /** A site that holds back all of an unwatched window's first seconds has not shown that it would withhold anything later. */
-    private static boolean needsOrders(SiteContribution site) {
+    /** A site that holds back even the large groups of an unwatched listing would ignore its orders. */
+    private static boolean needsOrders(Plan plan, SiteContribution site) {
         return site.withholds()
-                && !(site.slowed() && site.siteTotals() instanceof SiteTotals sent && sent.cells() == 0);
+                && !(plan.listsAll()
+                        && site.slowed()
+                        && site.siteTotals() instanceof SiteTotals sent
+                        && sent.hasOnlyCaps()
+                        && requireNonNull(sent.caps())[0] > DecidingGroups.WITHHELD_SHARE * site.records());
     }
 
     private static List<SendThreshold> aheadFor(

@@ -13,6 +13,7 @@ import skycube.cube.View;
 import skycube.hub.answers.AnswerComponents;
 import skycube.hub.links.CatalogSync;
 import skycube.hub.links.LinkComponents;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.LookupIndex;
 import skycube.sql.ConditionBudget;
@@ -50,6 +51,7 @@ public final class CatalogWriter {
     private final CatalogQuorum quorum;
     private final LookupUploadManager lookups;
     private final HubRemovalTracker removal;
+    private final StoredConfirmations confirmations;
     private final TimedWaits waits = new TimedWaits();
 
     private long clearedAt;
@@ -79,7 +81,10 @@ public final class CatalogWriter {
         quorum = new CatalogQuorum(links, isSureOfFleet, parts.draft(), parts.random());
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
-        catalogStore.listen(change -> answers.plans().update(change.removed(), change.added(), unaskedBefore()));
+        confirmations =
+                new StoredConfirmations(this, periods -> answers.plans().update(periods, periods, unaskedBefore()));
+        catalogStore.listen(change -> answers.plans()
+                .update(change.removed(), confirmations.onChange(change.removed(), change.added()), unaskedBefore()));
     }
 
     /** Signs and adds entries that this hub vouches for. */
@@ -107,6 +112,7 @@ public final class CatalogWriter {
         }
         quorum.advance(now);
         waits.poll(now);
+        confirmations.poll(now);
         quorum.send(now);
     }
 
@@ -243,6 +249,17 @@ public final class CatalogWriter {
     /** Completes in a later {@link #poll}, with whether the condition came true by that elapsed time. */
     CompletableFuture<Boolean> await(BooleanSupplier condition, long deadline) {
         return waits.await(condition, deadline);
+    }
+
+    /** The stored catalog's periods, as {@link StoredConfirmations} holds them back. */
+    public List<DefinitionPeriod> periodsAtStart() {
+        return confirmations.onChange(
+                List.of(), catalogStore.histories().periods().toList());
+    }
+
+    /** See {@link StoredConfirmations}. */
+    boolean holdsFinalsOf(QueryDefinition definition) {
+        return confirmations.holds(definition);
     }
 
     /** Whether this hub hears of the other's changes as they are made, and can expect a quorum to store its own. */

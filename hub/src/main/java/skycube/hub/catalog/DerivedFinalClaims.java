@@ -108,7 +108,9 @@ public final class DerivedFinalClaims {
         return catalogStore.histories().of(queryId).equals(read.of(queryId))
                 && read.of(queryId)
                         .proposals()
-                        .allMatch(proposal -> proposal.windows().first() >= until);
+                        .allMatch(proposal -> proposal.windows().first() >= until)
+                && read.of(queryId).periods().stream()
+                        .noneMatch(period -> period.from() < until && writer.holdsFinalsOf(period.definition()));
     }
 
     private void write(List<Store.Change> changes) {

@@ -30,7 +30,8 @@ import skycube.wire.vote.FinalWindowClaims;
  * one, under an earlier claim. That hub goes by its own finals. The proposer goes by the claims, and waits for that hub if they reach too far.
  *
  * <p>A hub that may have lost its disk since the proposal knows neither what it made final nor what it decided. So the other hub then decides alone,
- * by the claims, and looks for a confirmation at every site before it withdraws. If both may have, that falls to the first by name.
+ * by the claims, and looks for a confirmation at every site before it withdraws. If both may have, that falls to the first by name. A confirmation that
+ * no site has can have given no final: see {@link StoredConfirmations}.
  */
 public final class ReplacementManager {
     private static final long TIDY_MILLIS = 10_000;

@@ -34,11 +34,13 @@ final class ClaimFrontierBuilder {
      */
     FinalsFrontier frontierUnder(Fleet fleet, Predicate<String> isInReach, ToLongFunction<String> sealedBefore) {
         var behind = new TreeMap<String, Long>();
+        // Each site is ranked once, since its link's thread can bring it into reach while the sort runs.
+        var ranks = new HashMap<String, Integer>();
         fleet.sites().stream()
                 .filter(site -> site.since() < end && endOf(site) < site.until())
                 .filter(site ->
                         site.writeOff().map(off -> mayMoveEarlier(off, site)).orElse(true))
-                .sorted(comparing((FleetSite site) -> rankOf(site, isInReach))
+                .sorted(comparing((FleetSite site) -> ranks.computeIfAbsent(site.name(), _ -> rankOf(site, isInReach)))
                         .thenComparingLong(site -> Math.min(end, sealedBefore.applyAsLong(site.name())))
                         .thenComparingLong(this::endOf))
                 .limit(NAMED_SITES)

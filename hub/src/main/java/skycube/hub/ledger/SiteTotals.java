@@ -97,6 +97,11 @@ public final class SiteTotals {
         return bounds.caps();
     }
 
+    /** Whether no group is exact. */
+    public boolean hasOnlyCaps() {
+        return bounds.hasOnlyCaps();
+    }
+
     public boolean isExact(int group) {
         return bounds.isExact(group);
     }

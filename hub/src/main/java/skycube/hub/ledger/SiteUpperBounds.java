@@ -55,6 +55,10 @@ final class SiteUpperBounds {
         return caps;
     }
 
+    boolean hasOnlyCaps() {
+        return caps != null && current.isEmpty();
+    }
+
     boolean isExact(int group) {
         int row = caps == null ? NumberedKeySet.ABSENT : groups.find(group);
         return caps == null || (row != NumberedKeySet.ABSENT && current.get(row));

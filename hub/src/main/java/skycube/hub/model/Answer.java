@@ -191,6 +191,7 @@ public record Answer(
      * @param silentProducers how many producers with a lease have fallen silent, so that the window may lack their records.
      *     Once the site is complete, it counts those for which the site stopped waiting, and never changes.
      * @param keptFrom for the added fields that the query reads
+     * @param gaveUp what {@code degradedBy} would be if the answer were not exact. Unlike that, it depends on no other site. It is not stored
      */
     public record Coverage(
             String site,
@@ -200,7 +201,20 @@ public record Answer(
             Set<Degradation> degradedBy,
             boolean dataLoss,
             int silentProducers,
-            AddedFieldStartTimes keptFrom) {
+            AddedFieldStartTimes keptFrom,
+            Set<Degradation> gaveUp) {
+        public Coverage(
+                String site,
+                long through,
+                boolean complete,
+                long late,
+                Set<Degradation> degradedBy,
+                boolean dataLoss,
+                int silentProducers,
+                AddedFieldStartTimes keptFrom) {
+            this(site, through, complete, late, degradedBy, dataLoss, silentProducers, keptFrom, degradedBy);
+        }
+
         public Coverage(
                 String site,
                 long through,
@@ -214,6 +228,10 @@ public record Answer(
 
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
             this(site, through, complete, late, degradedBy, false, 0);
+        }
+
+        public Coverage degradedByAllItGaveUp() {
+            return new Coverage(site, through, complete, late, gaveUp, dataLoss, silentProducers, keptFrom);
         }
 
         /** What two lists of other windows cover together, ordered by site. */

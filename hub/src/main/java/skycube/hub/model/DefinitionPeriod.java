@@ -31,6 +31,10 @@ public record DefinitionPeriod(
         return definition.windows().first();
     }
 
+    public DefinitionPeriod whollyContested() {
+        return new DefinitionPeriod(definition, until, from(), isSettled, laterKeeps);
+    }
+
     public boolean isReplaced() {
         return until != ENDLESS;
     }

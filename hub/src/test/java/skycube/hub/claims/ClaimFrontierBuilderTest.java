@@ -2,7 +2,10 @@ package skycube.hub.claims;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteWriter;
@@ -28,7 +31,24 @@ class ClaimFrontierBuilderTest {
         assertThat(frontier.covers(namesOf(300), 65_000)).isFalse();
     }
 
+    /** A link's own thread notes when its site was last heard, so a site can come into reach at any moment of a hub's turn. */
+    @Test
+    void sitesMayComeIntoReachWhileAClaimIsMade() {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 100; round++) {
+            var heard = new HashSet<String>();
+            Predicate<String> isInReach = site -> heard.contains(site) || (random.nextInt(8) == 0 && heard.add(site));
+
+            assertThat(afterOneSiteWentAhead(300, isInReach).covers(namesOf(300), 65_000))
+                    .isFalse();
+        }
+    }
+
     private static FinalsFrontier afterOneSiteWentAhead(int sites) {
+        return afterOneSiteWentAhead(sites, _ -> true);
+    }
+
+    private static FinalsFrontier afterOneSiteWentAhead(int sites, Predicate<String> isInReach) {
         var wanted = new ClaimFrontierBuilder();
         wanted.add(namesOf(sites), 60_000);
         wanted.add(List.of("s100"), 65_000);
@@ -39,7 +59,7 @@ class ClaimFrontierBuilderTest {
         return wanted.frontierUnder(
                 Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), all), 1)
                         .founded(0),
-                _ -> true,
+                isInReach,
                 _ -> 65_000);
     }
 

@@ -30,9 +30,11 @@ public final class LightSiteAudit {
         stepMillis = time.toMillis() / 3;
     }
 
-    /** Checks the open answers that the recording in that folder has kept. */
-    public void checkSamples(Path folder) throws IOException, SQLException {
+    /** Checks the open answers that the recording in that folder has kept, if all of their windows' traffic is audited. */
+    public void checkSamples(Path folder, Span traffic, Span audited) throws IOException, SQLException {
         List<RecordedOpenAnswer> samples = RecordedOpenAnswer.readAll(folder.resolve(RecordingEntry.FILE_NAME));
+        samples.removeIf(sample -> Math.max(sample.window().start(), traffic.start()) < audited.start()
+                || Math.min(sample.window().end(), traffic.end()) > audited.end());
         Collections.shuffle(samples, new Random(0));
         long endMillis = System.currentTimeMillis() + stepMillis;
         for (RecordedOpenAnswer sample : samples) {

@@ -8,9 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,7 +78,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     private WorkloadOptions workload = new WorkloadOptions();
 
     private final Findings findings = new Findings();
-    private final Map<String, String> timeSpent = new ConcurrentSkipListMap<>();
+    private final MachineTimeMeters timeSpent = new MachineTimeMeters(workload);
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
@@ -110,7 +108,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             }
             var figures = new RunStatistics(topology, workload, startMillis, out, findings);
             figures.print(System.out);
-            timeSpent.values().forEach(System.out::print);
+            timeSpent.print(System.out);
             figures.writeSeconds(out);
             if (workload.isLight()) {
                 workload.auditLightSites(cluster.clients(), startMillis, out, out, findings);
@@ -154,7 +152,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
                 try (var tasks = new Tasks()) {
                     tasks.start(() -> share.run(startMillis));
                     tasks.start(() -> observer.awaitEnd(startMillis, findings));
-                    measureTime(cluster, workload.steadySpan(startMillis), cores, tasks);
+                    timeSpent.start(cluster, startMillis, cores.lab().size(), tasks);
                     tasks.join();
                 }
                 share.stopMeters();
@@ -162,14 +160,6 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
                 return startMillis;
             }
         }
-    }
-
-    private void measureTime(Cluster cluster, Span span, CorePinning cores, Tasks tasks) {
-        for (NodeHttpClient hub : cluster.clients().hubs()) {
-            tasks.start(() -> timeSpent.put(hub.name(), HubTimeMeter.measure(cluster.node(hub.name()), hub, span)));
-        }
-        tasks.start(() ->
-                timeSpent.put("lab", LabLoadMeter.measure(span, cores.lab().size())));
     }
 
     private void auditAndCompare(Clients clients, long startMillis, RunStatistics figures, Path out)

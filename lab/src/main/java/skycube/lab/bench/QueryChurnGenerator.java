@@ -3,13 +3,14 @@ package skycube.lab.bench;
 import java.io.IOException;
 import java.util.List;
 import skycube.cube.Span;
+import skycube.lab.audit.Findings;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Tasks;
 import skycube.lab.client.Wait;
 import skycube.lab.traffic.Query;
 
-/** Adds and deletes queries all through a run, as the operators of a large fleet do. It leaves none behind. */
-record QueryChurnGenerator(List<NodeHttpClient> hubs, List<Query> models, int changesPerSecond) {
+/** Adds and deletes queries all through a run, as the operators of a large fleet do. A change that fails is a violation, and the run goes on. */
+record QueryChurnGenerator(List<NodeHttpClient> hubs, List<Query> models, int changesPerSecond, Findings findings) {
     private static final long LIFE_MILLIS = 20_000;
 
     /** No query of the mix has such windows, so each that is added is news to the sites. */
@@ -32,14 +33,18 @@ record QueryChurnGenerator(List<NodeHttpClient> hubs, List<Query> models, int ch
         }
     }
 
-    private static void addAndDelete(NodeHttpClient hub, Query query, long deleteAt)
-            throws IOException, InterruptedException {
+    private void addAndDelete(NodeHttpClient hub, Query query, long deleteAt) throws InterruptedException {
         String path = "/v1/queries/" + query.name();
-        NodeHttpClient.Reply added = hub.put(path, query.definition());
-        Wait.until(deleteAt);
-        NodeHttpClient.Reply deleted = hub.send(hub.request(path).DELETE());
-        if (!added.isOk() || !deleted.isOk()) {
-            throw new IOException(hub + " answered " + added + " and then " + deleted + " for " + query.name());
+        try {
+            NodeHttpClient.Reply added = hub.put(path, query.definition());
+            Wait.until(deleteAt);
+            NodeHttpClient.Reply deleted = hub.send(hub.request(path).DELETE());
+            if (!added.isOk() || !deleted.isOk()) {
+                findings.violation(
+                        "change-failed", hub + " answered " + added + " and then " + deleted + " for " + query.name());
+            }
+        } catch (IOException noReply) {
+            findings.violation("change-failed", hub + " did not answer for " + query.name() + ": " + noReply);
         }
     }
 }

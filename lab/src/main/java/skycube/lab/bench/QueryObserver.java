@@ -57,7 +57,8 @@ public final class QueryObserver implements AutoCloseable {
     public void awaitEnd(long startMillis, Findings findings) throws IOException, InterruptedException {
         Span span = workload.span(startMillis);
         recorder.readColdDuring(span);
-        new QueryChurnGenerator(clients.hubs(), workload.queries(clients), workload.changesPerSecond()).run(span);
+        new QueryChurnGenerator(clients.hubs(), workload.queries(clients), workload.changesPerSecond(), findings)
+                .run(span);
         Wait.until(span.end() + AFTERWARDS_MILLIS);
         // Under a short retention the older finals are gone, or would go during the wait.
         long keptMillis = clients.topology().retention().finals().orElse(Long.MAX_VALUE) / 2;

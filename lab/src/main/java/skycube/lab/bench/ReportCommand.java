@@ -21,14 +21,14 @@ public final class ReportCommand implements Subcommand.WithArgumentFiles, Callab
     private MultiMachineOptions run = new MultiMachineOptions();
 
     @Override
-    public Integer call() throws IOException, SQLException {
+    public Integer call() throws IOException, SQLException, InterruptedException {
         Topology topology = Topology.load(run.topology);
         var findings = new Findings();
         for (Path file : Folders.find(run.out, MultiMachineOptions.FINDINGS)) {
             findings.addFrom(file);
             findings.count("machines that finished", 1);
         }
-        var figures = new RunStatistics(topology, run.workload, run.startMillis, run.out, findings);
+        var figures = new RunStatistics(topology, run.workload, run.awaitStartMillis(), run.out, findings);
         figures.print(System.out);
         figures.writeSeconds(run.out);
         if (!run.workload.isLight()) {

@@ -54,14 +54,11 @@ public final class ShareCommand implements Subcommand.WithArgumentFiles, Callabl
                         data.resolve("logs"));
                 var share = new MachineBenchRunner(cluster, run.workload, run.out)) {
             try (var tasks = new Tasks()) {
-                tasks.start(() -> serve(share, cluster.clients(), findings));
+                tasks.start(reportingFailure(() -> serve(share, cluster, findings), findings));
                 if (observes) {
-                    tasks.start(() -> observe(cluster.clients(), findings));
+                    tasks.start(reportingFailure(() -> observe(cluster.clients(), findings), findings));
                 }
                 tasks.join();
-            } catch (IOException failure) {
-                failure.printStackTrace();
-                findings.violation("aborted", host + ": " + failure.getMessage());
             }
             cluster.crashes().forEach(crash -> findings.violation("crash", crash));
             findings.write(Files.createDirectories(run.out).resolve(MultiMachineOptions.FINDINGS));
@@ -71,42 +68,68 @@ public final class ShareCommand implements Subcommand.WithArgumentFiles, Callabl
         return 0;
     }
 
-    private void serve(MachineBenchRunner share, Clients clients, Findings findings)
+    /** A failure is printed at once, since this machine's other task may go on for a long time. */
+    private Tasks.Task reportingFailure(Tasks.Task task, Findings findings) {
+        return () -> {
+            try {
+                task.run();
+            } catch (Exception failure) {
+                failure.printStackTrace();
+                findings.violation("aborted", host + ": " + failure.getMessage());
+            }
+        };
+    }
+
+    private void serve(MachineBenchRunner share, Cluster cluster, Findings findings)
             throws IOException, SQLException, InterruptedException {
         share.start(host::equals);
-        announce("The nodes here are healthy");
-        share.run(run.startMillis);
-        Wait.until(run.workload.span(run.startMillis).end() + QUIET_MILLIS);
+        long startMillis = awaitStart("The nodes here are healthy");
+        var timeSpent = new MachineTimeMeters(run.workload);
+        try (var tasks = new Tasks()) {
+            timeSpent.start(cluster, startMillis, Runtime.getRuntime().availableProcessors(), tasks);
+            share.run(startMillis);
+            tasks.join();
+        }
+        timeSpent.print(System.out);
+        Wait.until(run.workload.span(startMillis).end() + QUIET_MILLIS);
         share.stopMeters();
         for (String site : run.workload.isLight() ? List.<String>of() : share.sites()) {
-            audit(clients, findings).reduce(site, run.out);
+            audit(cluster.clients(), startMillis, findings).reduce(site, run.out);
         }
     }
 
-    private void announce(String readiness) {
-        System.out.printf(
-                "%s, %d s before the start.%n", readiness, (run.startMillis - System.currentTimeMillis()) / 1000);
+    private long awaitStart(String readiness) throws IOException, InterruptedException {
+        System.out.println(readiness + ".");
+        long startMillis = run.awaitStartMillis();
+        long aheadMillis = startMillis - System.currentTimeMillis();
+        // Light sites would never report the seconds that have passed, and the audit would blame the hubs.
+        if (aheadMillis < 0 && run.workload.isLight()) {
+            throw new IOException("the start passed %d ms ago".formatted(-aheadMillis));
+        }
+        System.out.printf("Traffic starts in %d s.%n", aheadMillis / 1000);
+        return startMillis;
     }
 
     private void observe(Clients clients, Findings findings) throws IOException, SQLException, InterruptedException {
+        long startMillis;
         try (var observer = new QueryObserver(clients, run.workload, run.out)) {
-            announce("The queries are registered");
-            observer.awaitEnd(run.startMillis, findings);
+            startMillis = awaitStart("The queries are registered");
+            observer.awaitEnd(startMillis, findings);
         }
         if (run.workload.isLight()) {
-            run.workload.auditLightSites(clients, run.startMillis, run.out, run.scratch, findings);
+            run.workload.auditLightSites(clients, startMillis, run.out, run.scratch, findings);
         } else {
-            audit(clients, findings).claims(run.out);
+            audit(clients, startMillis, findings).claims(run.out);
         }
     }
 
-    private Audit audit(Clients clients, Findings findings) throws IOException, InterruptedException {
+    private Audit audit(Clients clients, long startMillis, Findings findings) throws IOException, InterruptedException {
         List<RegisteredQuery> queries = run.workload.followed(
                 clients, RegisteredQuery.list(clients.hubs().getFirst()));
         return new Audit(
                 clients,
                 queries,
-                run.workload.auditedSpan(run.startMillis),
+                run.workload.auditedSpan(startMillis),
                 run.workload.settling(),
                 run.scratch,
                 findings);

@@ -269,9 +269,9 @@ public final class WorkloadOptions {
         var finals = new FinalsReader(clients.hubs(), light.auditTime(), findings);
         LightTraffic played = lightTraffic(clients);
         scheduleFloods(played, clients, startMillis);
-        try (LightSiteRecords truth = played.truth(span(startMillis), scratch)) {
+        try (LightSiteRecords truth = played.truth(auditedSpan(startMillis), scratch)) {
             var audit = new LightSiteAudit(truth, light.auditTime(), findings);
-            audit.checkSamples(folder);
+            audit.checkSamples(folder, span(startMillis), auditedSpan(startMillis));
             audit.checkFinals(finals, RegisteredQuery.list(clients.hubs().getFirst()), auditedSpan(startMillis));
         }
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -90,6 +91,19 @@ public final class NodeProcess {
             process.info().totalCpuDuration().ifPresent(cpu -> cpuMillis = earlierCpuMillis + cpu.toMillis());
         }
         return cpuMillis;
+    }
+
+    /** That of the processes that it has started in its present life, also of those that have ended. It needs {@code /proc}. */
+    public synchronized long childrenCpuMillis() throws IOException {
+        String stat = Files.readString(
+                Path.of("/proc", Long.toString(requireNonNull(process).pid()), "stat"));
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
+        long endedTicks = Long.parseLong(fields[13]) + Long.parseLong(fields[14]); // cutime and cstime
+        return 10 * endedTicks
+                + process.children()
+                        .flatMap(child -> child.info().totalCpuDuration().stream())
+                        .mapToLong(Duration::toMillis)
+                        .sum();
     }
 
     /** Zero while it is down, and on systems without {@code /proc}. */

@@ -19,11 +19,24 @@ import org.duckdb.DuckDBConnection;
 final class ParquetHistory implements AutoCloseable {
     private final DuckDBConnection connection = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
 
-    /** Writes the files, and offers them as {@code answers.traffic}. */
-    ParquetHistory(MonthOfFinals month, Path folder) throws SQLException, IOException {
-        Files.createDirectories(folder);
+    private ParquetHistory() throws SQLException {
         execute("SET threads = %d; CREATE SCHEMA answers"
                 .formatted(Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** Offers that folder's files as {@code answers.traffic}. */
+    ParquetHistory(Path folder) throws SQLException {
+        this();
+        execute("CREATE VIEW answers.traffic AS SELECT *, true AS final FROM '%s/*.parquet'".formatted(folder));
+    }
+
+    static void write(MonthOfFinals month, Path folder) throws SQLException, IOException {
+        try (var writer = new ParquetHistory()) {
+            writer.writeDays(month, Files.createDirectories(folder));
+        }
+    }
+
+    private void writeDays(MonthOfFinals month, Path folder) throws SQLException {
         for (int day = 0; day < month.days(); day++) {
             execute("CREATE TABLE day (window_start TIMESTAMP, customer VARCHAR, step TIMESTAMP, volume BIGINT)");
             try (DuckDBAppender rows = connection.createAppender("day")) {
@@ -42,7 +55,6 @@ final class ParquetHistory implements AutoCloseable {
                     "COPY (FROM day ORDER BY customer, window_start) TO '%s/%d.parquet' (COMPRESSION zstd); DROP TABLE day"
                             .formatted(folder, day));
         }
-        execute("CREATE VIEW answers.traffic AS SELECT *, true AS final FROM '%s/*.parquet'".formatted(folder));
     }
 
     /** Each row must hold only integers. */

@@ -74,7 +74,7 @@ public final class LightTraffic {
         return requireNonNull(playlists.get(site));
     }
 
-    /** Makes the records again that the sites have played in that span, which must be all of their traffic. */
+    /** Makes the records again that the sites have played in that span, which must lie inside their traffic. */
     public LightSiteRecords truth(Span span, Path scratch) throws IOException, SQLException {
         var batches = new ArrayList<PlayedBatch>();
         reelsByBatchSize.values().forEach(reel -> batches.addAll(reelBatches(reel, span)));

@@ -28,6 +28,11 @@ final class TwinLinkControl implements LinkControl {
     }
 
     @Override
+    public long roundTripMillis() {
+        return own.roundTripMillis();
+    }
+
+    @Override
     public Flight onSent(long bytes, Now now) {
         return own.onSent(bytes, now);
     }

@@ -51,6 +51,7 @@ public final class Simulation {
     private Optional<LeasedProducers> leases = Optional.empty();
     private Optional<SimulatedBoardOwner> board = Optional.empty();
     private Optional<SimulatedQueryEditor> editor = Optional.empty();
+    private Optional<Span> awaitedByClient = Optional.empty();
     private long answers;
     private long degradedAnswers;
     private long lastOwedAt;
@@ -166,9 +167,16 @@ public final class Simulation {
     }
 
     Stream<Span> openWindows() {
-        return Stream.concat(
-                operators.stream().flatMap(SimulatedQueryOwner::openWindows),
-                editor.stream().flatMap(one -> one.openWindows().stream()));
+        return Stream.of(
+                        operators.stream().flatMap(SimulatedQueryOwner::openWindows),
+                        editor.stream().flatMap(one -> one.openWindows().stream()),
+                        awaitedByClient.stream())
+                .flatMap(windows -> windows);
+    }
+
+    /** The window for whose final a {@linkplain #runWith client} waits. If a lost site holds it, the operator moves that site's write-off earlier. */
+    void setAwaitedByClient(Optional<Span> window) {
+        awaitedByClient = window;
     }
 
     void onDiskLost() {

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -75,11 +77,13 @@ class BurnRateLoadTest {
                     printCores(cluster);
                 }
                 assertThat(firing(east)).isEqualTo(RULES);
+                assertThat(firingDomains(east)).containsExactly(domainOf(1_000));
                 assertThat(traffic).isNotDone();
                 isFailing = true;
                 long failedAt = System.currentTimeMillis();
                 Wait.until("each rule pages for the outage", PATIENCE, () -> firing(east) == 2 * RULES);
                 System.out.printf("the last page for an outage: after %d ms%n", System.currentTimeMillis() - failedAt);
+                assertThat(firingDomains(east)).containsExactlyInAnyOrder(domainOf(1_000), domainOf(4_000));
             } finally {
                 traffic.cancel(true);
             }
@@ -136,23 +140,23 @@ class BurnRateLoadTest {
         }
     }
 
-    private static void printCores(Cluster cluster) throws InterruptedException {
+    private static void printCores(Cluster cluster) throws IOException, InterruptedException {
         long hub = cluster.node("east").cpuMillis();
-        long children = cpuMillisOfChildren();
+        long children = cluster.node("east").childrenCpuMillis();
         Wait.until(System.currentTimeMillis() + MINUTE_MILLIS);
         System.out.printf(
                 "cores in a minute: the whole hub %.2f, its DuckDB children %.2f%n",
-                (cluster.node("east").cpuMillis() - hub) / 60e3, (cpuMillisOfChildren() - children) / 60e3);
+                (cluster.node("east").cpuMillis() - hub) / 60e3,
+                (cluster.node("east").childrenCpuMillis() - children) / 60e3);
     }
 
-    private static long cpuMillisOfChildren() {
-        return ProcessHandle.current()
-                .descendants()
-                .map(ProcessHandle::info)
-                .filter(process -> process.commandLine().orElse("").contains("ChildMain"))
-                .mapToLong(process ->
-                        process.totalCpuDuration().orElse(Duration.ZERO).toMillis())
-                .sum();
+    private static Set<String> firingDomains(NodeHttpClient hub) throws IOException, InterruptedException {
+        return hub.read("/v1/alerts?limit=1000")
+                .get("alerts")
+                .valueStream()
+                .filter(alert -> alert.get("state").asText().equals("firing"))
+                .map(alert -> alert.at("/labels/domain").asText())
+                .collect(Collectors.toSet());
     }
 
     private static long firing(NodeHttpClient hub) throws IOException, InterruptedException {

@@ -98,7 +98,9 @@ class ClusterTest {
                 {"table": "hits", "measures": ["bytes"],
                  "dimensions": [{"name": "cache_status"},
                                 {"name": "country", "levels": [{"name": "continent", "after_first": "."}]}]}"""));
+        long launchMillis = System.currentTimeMillis();
         try (Cluster cluster = Cluster.start(blueprint, folder)) {
+            long startUpMillis = System.currentTimeMillis() - launchMillis;
             List<RegisteredQuery> queries = register(
                     cluster.clients(),
                     List.of(
@@ -111,8 +113,11 @@ class ClusterTest {
                                     "SELECT country, sum(bytes) AS total, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p90 FROM hits GROUP BY country ORDER BY total DESC LIMIT 2",
                                     0)));
             long startMillis = Wait.next(1_000);
+            // A hub refuses a hand-over that has passed, so both must have restarted by then, however slow the machine
+            // is.
             long handOverMillis =
-                    Math.max(Wait.next(WINDOW_MILLIS), queries.getLast().fromMillis()) + WINDOW_MILLIS;
+                    Math.max(Wait.next(WINDOW_MILLIS), queries.getLast().fromMillis())
+                            + Math.ceilDiv(2 * startUpMillis, WINDOW_MILLIS) * WINDOW_MILLIS;
             try (SiteLoadGenerator old = hits(cluster, "s0").start(startMillis, handOverMillis)) {
                 ((ObjectNode) blueprint.root().at("/sites/0")).put("until", handOverMillis);
                 blueprint.addSite(new SiteLocation("s1", "asia")).put("since", handOverMillis);

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 
@@ -70,6 +72,42 @@ abstract class ConsoleBoardChecks {
             browser.await("#board-list :checked", "Ready-made");
             assertThat(stage.hub("west").get("/v1/boards/plain").status()).isEqualTo(404);
             assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void aBoardReachesBackThirtyDays() throws Exception {
+        try (Browser browser =
+                stage.consoleAt("board=&edited={\"span\":\"720h\",\"panels\":[{\"value\":\"count(*)\"}]}")) {
+            browser.await("#board-span :checked", "The last");
+            assertThat(browser.texts("#board-span :checked")).containsExactly("The last 30 days");
+            assertThat(browser.texts("#board-span option")).doesNotHaveDuplicates();
+
+            browser.awaitPaintedLine("panel-0-chart");
+
+            assertThat(browser.texts("#panel-0 .window")).as("steps of 12 h").hasSizeBetween(60, 61);
+        }
+    }
+
+    @Test
+    void theKeyboardGoesFromAChartToItsLegendAndStaysWithAPanelThatItMoves() throws Exception {
+        try (Browser browser = stage.consoleAt(
+                "board=&edited={\"from\":%d,\"to\":%d}".formatted(stage.settled, stage.settled + 5_000))) {
+            browser.await("#panel-3-state .final", "");
+            browser.driver().executeScript("document.querySelector('#panel-3 .window').focus()");
+
+            new Actions(browser.driver()).sendKeys(Keys.TAB).perform();
+
+            assertThat(browser.texts("#panel-3-series :focus"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("s0");
+            browser.press("#board-edit");
+            browser.pressEnterOn("#panel-0-later");
+            browser.await("#panel-1 h3", "Requests");
+            new Actions(browser.driver()).sendKeys(Keys.ENTER).perform();
+            browser.await("#panel-1:not(:has([aria-label$=Requests])) h3", "");
+            assertThat(browser.texts(".total-panel h3")).containsExactly("Error rate", "Volume", "Requests");
         }
     }
 
@@ -202,6 +240,23 @@ abstract class ConsoleBoardChecks {
     }
 
     @Test
+    void onAPhoneAllOfAnAlertsTextIsInSight() throws Exception {
+        try (Browser browser = Browser.open(stage.hub("east").address() + "/console/")) {
+            browser.driver().manage().window().setSize(new Dimension(390, 700));
+
+            Object hiddenPixels = browser.driver().executeAsyncScript("""
+                    const done = arguments[0];
+                    const alert = {labels: {alertname: 'wordy', domain: 'x'.repeat(90)}, annotations: {description: 'Many words. '.repeat(20)}, state: 'firing', since: 0};
+                    window.fetch = async () => Response.json({alerts: [alert], rules: [{firing: 1, pending: 0, undecided: 0}], more: 0});
+                    document.getElementById('main').hidden = false;
+                    import('./alerts.js').then(({showAlerts}) => showAlerts({time: 0, alertmanagers: []})).then(() =>
+                        done([...document.querySelectorAll('#alerts, #alerts td')].map(part => part.scrollWidth - part.clientWidth).join()));""");
+
+            assertThat(hiddenPixels).isEqualTo("0,0,0,0,0,0,0");
+        }
+    }
+
+    @Test
     void aCustomerSeesItsOwnRowsAndNoFleet() throws Exception {
         String token = stage.run("token", "add", "plain", "--where=domain = 'plain.example'")
                 .out()
@@ -222,9 +277,25 @@ abstract class ConsoleBoardChecks {
                             browser.texts(
                                     "#queries button, .site, #alerts tr, #sites-card:not([hidden]), #fleet-overview:not([hidden])"))
                     .isEmpty();
+            checkASharedQuery(browser);
             assertThat(browser.complaints()).isEmpty();
         } finally {
             assertThat(stage.run("token", "rm", "plain").exitCode()).isZero();
+        }
+    }
+
+    private void checkASharedQuery(Browser customer) throws Exception {
+        stage.run("query", "add", "usage", Stage.SQL, "--window=5s", "--refresh=1s", "--shared", "--json")
+                .json();
+        try {
+            customer.press("#queries button");
+
+            customer.await("#rows td", "plain.example");
+            assertThat(customer.texts("#rows td:first-child")).containsOnly("plain.example");
+            assertThat(customer.texts("#queries button")).as("no cost of 0 B").containsExactly("usageshared with you");
+            assertThat(customer.texts("#remove:not([hidden])")).isEmpty();
+        } finally {
+            assertThat(stage.run("query", "rm", "usage").exitCode()).isZero();
         }
     }
 

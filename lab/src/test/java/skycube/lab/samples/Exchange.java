@@ -17,9 +17,20 @@ import skycube.lab.client.Wait;
  * A request whose reply rests on stored data.
  *
  * @param members those of the reply that must never change
+ * @param isOfCustomer whether it bears the token with a condition
  */
 record Exchange(
-        String node, String method, String path, Map<String, String> headers, String body, List<String> members) {
+        String node,
+        String method,
+        String path,
+        Map<String, String> headers,
+        String body,
+        List<String> members,
+        boolean isOfCustomer) {
+    Exchange(String node, String method, String path, Map<String, String> headers, String body, List<String> members) {
+        this(node, method, path, headers, body, members, false);
+    }
+
     /** A reply's status, and its JSON objects in sorted order. */
     record Reply(int status, List<JsonNode> objects) {}
 
@@ -39,11 +50,27 @@ record Exchange(
                 List.of(members));
     }
 
+    Exchange ofCustomer() {
+        return new Exchange(node, method, path, headers, body, members, true);
+    }
+
+    /** For a window. It asks again until that is final. */
+    Reply awaitFinal(SampleCluster sample) throws IOException, InterruptedException {
+        Exchange state = get(node, path, "final");
+        Wait.until(
+                path + " to be final",
+                SampleCluster.PATIENCE,
+                () -> state.send(sample).objects().getFirst().path("final").asBoolean());
+        return send(sample);
+    }
+
     /** It asks again while the node says to come back. */
-    Reply send(Clients clients) throws IOException, InterruptedException {
+    Reply send(SampleCluster sample) throws IOException, InterruptedException {
+        Clients clients = sample.cluster.clients();
         NodeHttpClient api = clients.node(node);
-        String token =
-                path.equals("/v1/records") ? clients.ingestAt("s0").getFirst().token() : api.token();
+        String token = path.equals("/v1/records")
+                ? clients.ingestAt("s0").getFirst().token()
+                : isOfCustomer ? sample.customerToken() : api.token();
         var request = new NodeHttpClient(node, api.address(), token)
                 .request(path)
                 .method(method, BodyPublishers.ofString(body));

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,21 +30,6 @@ import skycube.testing.UsesProcesses;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 @UsesProcesses
 class StoredSamplesTest {
-    private static Path faketime;
-
-    @BeforeAll
-    static void unpackFaketime() throws Exception {
-        String root = SampleCluster.run(Path.of(".."), "bin/debian-packages", "libfaketime")
-                .lines()
-                .toList()
-                .getLast();
-        try (Stream<Path> files = Files.walk(Path.of(root))) {
-            faketime = files.filter(file -> file.endsWith("libfaketimeMT.so.1"))
-                    .findFirst()
-                    .orElseThrow();
-        }
-    }
-
     static List<Path> samples() throws IOException {
         return FileOperations.list(SampleCluster.SAMPLES);
     }
@@ -57,11 +41,24 @@ class StoredSamplesTest {
         SampleCluster.run(folder, "tar", "--extract", "--no-same-owner", "--file=" + archive);
         var manifest = NodeHttpClient.JSON.readValue(
                 folder.resolve(SampleCluster.MANIFEST).toFile(), SampleCluster.Manifest.class);
-        try (var sample = new SampleCluster(folder, thisBuildAt(manifest.stoppedAt()))) {
+        int sites = manifest.absence() == null ? 1 : 3;
+        try (var sample = new SampleCluster(folder, NodeLaunchSettings.ofThisBuild(), sites, manifest.stoppedAt())) {
             sample.skycube("init", "--topology", Cluster.TOPOLOGY, "--cluster", manifest.cluster());
+            if (manifest.absence() instanceof SampleCluster.Absence absence) {
+                sample.addCustomer();
+                sample.start(List.of("s0", SampleCluster.DRAINED_SITE));
+                assertSameReplies(sample, absence.meanwhile().stream());
+            }
             sample.start();
             sample.ship();
-            assertSameReplies(sample.cluster, manifest.exchanges().stream());
+            assertSameReplies(sample, manifest.exchanges().stream());
+            if (manifest.absence() instanceof SampleCluster.Absence absence) {
+                for (Exchange.Recorded window : absence.finals()) {
+                    assertThat(window.request().awaitFinal(sample))
+                            .as("%s", window.request())
+                            .isEqualTo(window.reply());
+                }
+            }
             for (Path log : FileOperations.list(folder.resolve("logs"))) {
                 assertThat(Files.readString(log)).as("%s", log).doesNotContainPattern(" ERROR |(?i:damage|corrupt)");
             }
@@ -73,32 +70,17 @@ class StoredSamplesTest {
             }
             sample.start();
             assertSameReplies(
-                    sample.cluster,
+                    sample,
                     manifest.exchanges().stream()
-                            .filter(each -> each.request().path().matches("/v1/queries/\\w+")));
+                            .filter(each -> each.request().path().matches("/v1/(queries|boards)/\\w+")));
         }
     }
 
-    private static void assertSameReplies(Cluster cluster, Stream<Exchange.Recorded> exchanges) throws Exception {
+    private static void assertSameReplies(SampleCluster sample, Stream<Exchange.Recorded> exchanges) throws Exception {
         for (Exchange.Recorded recorded : exchanges.toList()) {
-            assertThat(recorded.request().send(cluster.clients()))
+            assertThat(recorded.request().send(sample))
                     .as("%s", recorded.request())
                     .isEqualTo(recorded.reply());
         }
-    }
-
-    private static NodeLaunchSettings thisBuildAt(long wallMillis) {
-        Stream<String> shifted = Stream.of(
-                "env",
-                "LD_PRELOAD=" + faketime,
-                "FAKETIME=%+d".formatted((wallMillis - System.currentTimeMillis()) / 1_000),
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-                "FAKETIME_FORCE_MONOTONIC_FIX=0",
-                "NO_FAKE_STAT=1");
-        return new NodeLaunchSettings(
-                Stream.concat(shifted, NodeLaunchSettings.ofThisBuild().command().stream())
-                        .toList(),
-                "",
-                "");
     }
 }

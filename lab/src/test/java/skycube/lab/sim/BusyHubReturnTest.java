@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.TestHooks;
@@ -81,23 +80,7 @@ final class BusyHubReturnTest implements TestHooks {
 
     @Override
     public Endpoint endpoint(Endpoint real) {
-        long[] polledAt = {Now.LONG_AGO};
-        return real instanceof Uplink
-                ? real
-                : Tampering.around(Endpoint.class, neverHurried(real), "poll", (arguments, poll) -> {
-                    Now now = (Now) arguments[0];
-                    if (now.since(polledAt[0]) < turnMillis) {
-                        return null;
-                    }
-                    polledAt[0] = now.elapsed();
-                    // A turn that only acknowledges frames is quick, so a whole one follows it at once.
-                    var _ = poll.get();
-                    return poll.get();
-                });
-    }
-
-    private static Endpoint neverHurried(Endpoint hub) {
-        return Tampering.changing(Endpoint.class, hub, "hasWork", _ -> false);
+        return LongHubTurns.of(real, () -> turnMillis);
     }
 
     private static QueryRequest request(int query) {

@@ -1,5 +1,7 @@
 package skycube.lab.sim;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -7,13 +9,17 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,13 +30,16 @@ import skycube.hub.model.AnswerReply;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
+import skycube.lab.sim.judge.LoggedRequest;
 import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.TestHooks;
+import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
+import skycube.outer.cut.TableName;
+import skycube.outer.hub.AnswersTable;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
-import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 import skycube.wire.QueryOptions;
@@ -42,9 +51,11 @@ class DerivedQueriesTest {
             "SELECT domain, count(*) AS hits, countif(status >= 500) AS errors FROM requests GROUP BY domain";
     private static final String SUMS =
             "SELECT domain, sum(hits) AS n FROM answers.health WHERE window_end > now() - INTERVAL 1 MINUTE GROUP BY 1";
+    private static final String TOTAL = "SELECT sum(hits) AS n FROM answers.health";
     private static final long HOUR_MILLIS = 3_600_000;
+    private static final TrafficSettings MANY_DOMAINS = new TrafficSettings(20, 2_000, 0, false, 45);
 
-    private final TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(20, 4, 1, false, 45));
+    private TwoHubs hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(20, 4, 1, false, 45));
     private final SimulatedSqlClient[] clients = new SimulatedSqlClient[2];
 
     @Test
@@ -125,7 +136,7 @@ class DerivedQueriesTest {
     @Slow
     void anAbsentSiteIsNamedAndCostsNoReadingAndItsWindowsBecomeFinalAtItsReturn() throws Exception {
         put("health", HEALTH);
-        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        put("total", TOTAL);
         List<Answer> followed = client(EAST).follow("total");
         hubs.runUntil(60);
         hubs.stopSite(1);
@@ -136,6 +147,9 @@ class DerivedQueriesTest {
         assertThat(callsInAMinute()).isLessThan(early * 5 / 4);
         assertThat(hubs.hub(EAST).windowCounts().parked()).isGreaterThan(25);
         assertThat(followed.getLast().missing()).containsExactly("s1");
+        assertThat(followed.subList(followed.size() - 10, followed.size()))
+                .filteredOn(Answer::exact)
+                .hasSizeGreaterThan(5);
         hubs.world().sites().get(1).nodes().forEach(SimulatedNode::start);
         hubs.run(120);
         assertThat(followed.stream()
@@ -259,6 +273,52 @@ class DerivedQueriesTest {
         });
     }
 
+    /** The exact windows of a span are merged into one row for each group, which must not pass for a row of the window with unlisted groups. */
+    @ParameterizedTest
+    @ValueSource(ints = {70, 80})
+    @Slow
+    void aSumAllowsForWhatAWindowLeavesUnlistedWhereverThatWindowIsInItsSpan(int start) throws Exception {
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, new TrafficSettings(20, 3_000, 1, false, 45));
+        client(EAST)
+                .register(
+                        new QueryRequest("health", HEALTH, 10_000, 10_000, 5_000, true, OptionalLong.of(at(0)), "test"),
+                        false);
+        put("sums", SUMS);
+        hubs.runUntil(30);
+        hubs.producer(1).setFlood(1_000);
+        hubs.runUntil(38);
+        hubs.separate("s1", "east", "west");
+        hubs.producer(1).setFlood(0);
+        hubs.runUntil(start + 15);
+
+        Answer answer = client(EAST).read("sums", at(start), null);
+
+        assertThat(hubs.answer(EAST, "health", 30).unlisted()).isNotNull();
+        Map<String, Long> truth = coveredBy(answer, new Span(at(start - 50), at(start + 10)))
+                .collect(groupingBy(LoggedRequest::domain, counting()));
+        assertThat(answer.rows().page(0, answer.rows().count())).isNotEmpty().allSatisfy(row -> {
+            Row.Bounded bounds = boundsOf(answer, row.values().get(1));
+            assertThat(truth.getOrDefault(row.values().getFirst().shown(), 0L))
+                    .isBetween(bounds.low().longValue(), bounds.high().longValue());
+        });
+    }
+
+    @Test
+    @Slow
+    void aQuestionIsToBeAskedAgainIfAReplacementTakesAWindowWhileItIsRead() throws Exception {
+        put("health", HEALTH);
+        hubs.runUntil(32);
+        var before = AnswersTable.catalog(client(EAST), client(EAST).standing(), ReaderScope.EVERYTHING)
+                .find(new TableName("answers", "health"));
+        client(EAST).register(request("health", HEALTH.replace(">= 500", ">= 400")), true);
+        hubs.runUntil(45);
+
+        assertThatThrownBy(() -> client(EAST).askOnce(TOTAL, new Span(at(0), at(50)), _ -> before))
+                .isInstanceOfSatisfying(
+                        UnansweredException.class,
+                        e -> assertThat(e.reason()).isEqualTo(UnansweredException.Reason.NOT_YET));
+    }
+
     @Test
     @Slow
     void aHubThatHearsNoSiteMakesNoFinalSinceTheQueryMayHaveBeenReplaced() throws Exception {
@@ -347,21 +407,21 @@ class DerivedQueriesTest {
 
     @Test
     @Slow
-    void aSiteIsNotCoveredFurtherThanInAnOlderWindowThatAwaitsItsBackfill() throws Exception {
+    void anOpenAnswerIsTrueOfWhatItCoversWhileOlderWindowsAwaitTheirBackfill() throws Exception {
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, MANY_DOMAINS);
         put("health", HEALTH);
-        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        put("total", TOTAL);
         hubs.runUntil(45);
         hubs.separate("s1", "east", "west");
         hubs.runUntil(200);
-        hubs.join("s1", "east", "west");
+        returnOnThinLink("s1");
         int lagging = 0;
         while (!siteIn(client(EAST).read("health", at(40), null), "s1").complete()) {
             hubs.world().timeline().runFor(50);
-            Answer total = client(EAST).read("total", at(200), null);
+            readAndRecount("total", at(200));
             Answer asked = client(EAST).askOnce("SELECT sum(hits) FROM answers.health", new Span(at(0), at(210)));
             Answer.Coverage oldest = siteIn(client(EAST).read("health", at(40), null), "s1");
             if (!oldest.complete()) {
-                assertThat(siteIn(total, "s1").through()).isLessThanOrEqualTo(oldest.through());
                 assertThat(siteIn(asked, "s1").through()).isLessThanOrEqualTo(oldest.through());
                 lagging += client(EAST).read("health", at(200), null).missing().isEmpty() ? 1 : 0;
             }
@@ -370,63 +430,115 @@ class DerivedQueriesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a window that lacks a site altogether does not lower its through",
-            failsWith = "records that seem covered")
     @Slow
-    void aSiteIsNotCoveredWhileAWindowLacksItAltogether() throws Exception {
+    void anOpenAnswerIsTrueOfWhatItCoversWhileAWindowLacksASiteAltogether() throws Exception {
+        hubs = new TwoHubs(TestHooks.UNTOUCHED, 3, MANY_DOMAINS);
         hubs.runUntil(200);
         hubs.separate("s1", "east", "west");
         hubs.run(20);
         put("health", HEALTH);
-        put("total", "SELECT sum(hits) AS n FROM answers.health");
+        put("total", TOTAL);
         hubs.runUntil(228);
-        hubs.join("s1", "east", "west");
-        hubs.runWhile(() -> LongStream.rangeClosed(0, 22)
-                .allMatch(window ->
-                        hubs.answer(EAST, "health", 10 * (int) window).sites().size() < 3));
+        returnOnThinLink("s1");
+        LongSupplier lacking = () -> IntStream.rangeClosed(0, 22)
+                .filter(window ->
+                        hubs.answer(EAST, "health", 10 * window).sites().size() < 3)
+                .count();
+        hubs.runWhile(() -> lacking.getAsLong() == 23);
+        assertThat(lacking.getAsLong()).as("windows that lack s1").isBetween(1L, 22L);
 
-        Answer total = client(EAST).read("total", at(220), null);
+        Answer total = readAndRecount("total", at(220));
 
-        for (int second = 0; second <= 220; second += 10) {
-            Answer read = hubs.answer(EAST, "health", second);
-            if (read.sites().size() < 3) {
-                assertThat(total.missing()).contains("s1");
-                assertThat(hubs.producer(1)
-                                .history()
-                                .hits(read.window(), siteIn(total, "s1").through()))
-                        .as("records that seem covered")
-                        .isEmpty();
+        assertThat(total.sites()).hasSize(3);
+        assertThat(total.missing()).containsExactly("s1");
+    }
+
+    /** The source's windows are revised one after the other, and some records are booked before their windows begin. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {TOTAL, "SELECT sum(hits + 0) AS n FROM answers.health", "SELECT sum(n) AS n FROM answers.chained"
+            })
+    @Slow
+    void anOpenAnswerHasJustTheRecordsThatItCovers(String sql) throws Exception {
+        client(EAST).register(everyFiveSeconds("health", HEALTH), false);
+        client(EAST)
+                .register(
+                        everyFiveSeconds(
+                                "chained",
+                                "SELECT domain, sum(hits) AS n FROM answers.health WHERE window_end = now() GROUP BY 1"),
+                        false);
+        put("total", sql);
+        hubs.runUntil(40);
+        var answers = new ArrayList<Answer>();
+        for (int step = 0; step < 60; step++) {
+            hubs.world().timeline().runFor(330);
+            answers.add(readAndRecount("total", (hubs.world().timeline().now() - 100) / 10_000 * 10_000));
+            if (step > 0
+                    && answers.get(step - 1).window().equals(answers.getLast().window())) {
+                assertThat(boundsOf(answers.getLast()).low().longValue())
+                        .isGreaterThanOrEqualTo(
+                                boundsOf(answers.get(step - 1)).low().longValue());
             }
         }
+        assertThat(answers).filteredOn(Answer::exact).hasSizeBetween(40, 59);
     }
 
     @Test
-    @KnownBug(value = "an open answer over answers may hold batches beyond its through", failsWith = "covered records")
     @Slow
-    void anOpenAnswerHasJustTheRecordsThatItCovers() throws Exception {
+    void aRuleGetsExactRowsFromWindowsAtDifferentPositionsAndAStreamGetsBounds() throws Exception {
+        client(EAST).register(everyFiveSeconds("health", HEALTH), false);
         client(EAST)
                 .register(
-                        new QueryRequest("health", HEALTH, 5_000, 5_000, 1_000, false, OptionalLong.of(at(0)), "test"),
+                        new QueryRequest(
+                                "slow", TwoHubs.COUNT, 10_000, 10_000, 10_000, false, OptionalLong.of(at(0)), "test"),
                         false);
-        put("total", "SELECT sum(hits) AS n FROM answers.health");
-        hubs.runUntil(40);
-        for (int step = 0; step < 60; step++) {
-            hubs.world().timeline().runFor(330);
-            long start = hubs.world().timeline().now() / 10_000 * 10_000;
-            Answer total = client(EAST).read("total", start, null);
-            long covered = IntStream.range(0, 3)
-                    .mapToLong(site -> hubs.producer(site)
-                            .history()
-                            .hits(
-                                    new Span(at(0), start + 10_000),
-                                    siteIn(total, "s" + site).through())
-                            .size())
-                    .sum();
-            assertThat(((Number) valuesOf(total).getFirst().getFirst()).longValue())
-                    .as("covered records")
-                    .isEqualTo(covered);
-        }
+        put("share", "SELECT (SELECT sum(errors) FROM answers.health) / (SELECT sum(n) FROM answers.slow) AS share");
+        hubs.runUntil(30);
+        List<Answer> ofStream = client(EAST).follow("share");
+        List<Answer> ofRule = client(EAST).follow("share", false);
+        hubs.run(30);
+
+        assertThat(ofStream).anyMatch(answer -> !answer.exact());
+        assertThat(ofRule).hasSizeGreaterThan(5).allMatch(Answer::exact);
+    }
+
+    /** Reads a query that counts all records up to its window's end, and checks that against the receipts up to its {@code through}. */
+    private Answer readAndRecount(String name, long start) throws InterruptedException {
+        Answer answer = client(EAST).read(name, start, null);
+        long covered = coveredBy(answer, new Span(at(0), answer.window().end())).count();
+        Row.Bounded bounds = boundsOf(answer);
+        assertThat(covered)
+                .as("covered records")
+                .isBetween(
+                        bounds.low().longValue(),
+                        bounds.high() == null ? Long.MAX_VALUE : bounds.high().longValue());
+        return answer;
+    }
+
+    /** With {@link #MANY_DOMAINS}, its backlog then takes many frames. */
+    private void returnOnThinLink(String site) {
+        hubs.world().network().setRate(site, "east", 2_000);
+        hubs.join(site, "east", "west");
+    }
+
+    private Stream<LoggedRequest> coveredBy(Answer answer, Span span) {
+        return answer.sites().stream()
+                .flatMap(
+                        site -> hubs
+                                .producer(Integer.parseInt(site.site().substring(1)))
+                                .history()
+                                .hits(span, site.through())
+                                .stream());
+    }
+
+    private static Row.Bounded boundsOf(Answer answer) {
+        return boundsOf(answer, answer.rows().page(0, 1).getFirst().values().getFirst());
+    }
+
+    private static Row.Bounded boundsOf(Answer answer, Row.Value value) {
+        return !answer.exact() && value instanceof Row.Bounded bounds
+                ? bounds
+                : new Row.Bounded((Number) value.shown(), (Number) value.shown(), (Number) value.shown());
     }
 
     private static Answer.Coverage siteIn(Answer answer, String name) {
@@ -507,6 +619,10 @@ class DerivedQueriesTest {
 
     private static QueryRequest request(String name, String sql) {
         return new QueryRequest(name, sql, 10_000, 10_000, 5_000, false, OptionalLong.of(at(0)), "test");
+    }
+
+    private static QueryRequest everyFiveSeconds(String name, String sql) {
+        return new QueryRequest(name, sql, 5_000, 5_000, 1_000, false, OptionalLong.of(at(0)), "test");
     }
 
     private static QueryRequest hourly(String name, String sql) {

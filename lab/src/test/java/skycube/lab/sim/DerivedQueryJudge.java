@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
@@ -14,7 +15,7 @@ import skycube.sql.Row;
 
 /**
  * Checks the answers of one derived query against the sites' receipts. An answer has at least the records that its source's answers had before
- * it was read, and at most those that they have afterwards.
+ * it was read, and at most those that they have afterwards. It is also true of the records up to its own {@code through}.
  */
 final class DerivedQueryJudge {
     private final DerivedQueryModel model;
@@ -35,8 +36,18 @@ final class DerivedQueryJudge {
                 || !writtenOff(after).entrySet().containsAll(writtenOff(before).entrySet())) {
             return;
         }
-        Map<String, long[]> least = truthOf(answer, before);
-        Map<String, long[]> most = truthOf(answer, after);
+        checkRows(answer, truthOf(answer, before, Answer::sites), truthOf(answer, after, Answer::sites));
+        if (after.stream().allMatch(source -> source.writtenOff().isEmpty())) {
+            checkRows(answer, truthOf(answer, after, _ -> answer.sites()), truthOf(answer, after, _ -> answer.sites()));
+        }
+        for (Answer source : after) {
+            assertThat(answer.sites())
+                    .as("%s has read %s", answer, source)
+                    .noneMatch(site -> site.complete() && source.missing().contains(site.site()));
+        }
+    }
+
+    private static void checkRows(Answer answer, Map<String, long[]> least, Map<String, long[]> most) {
         for (Row row : rowsOf(answer)) {
             String key = String.valueOf(row.values().getFirst().shown());
             assertThat(row.maybe() || most.containsKey(key))
@@ -54,11 +65,6 @@ final class DerivedQueryJudge {
         assertThat(answer.unlisted() != null || least.isEmpty())
                 .as("%s lacks %s", answer, least.keySet())
                 .isTrue();
-        for (Answer source : after) {
-            assertThat(answer.sites())
-                    .as("%s has read %s", answer, source)
-                    .noneMatch(site -> site.complete() && source.missing().contains(site.site()));
-        }
     }
 
     /** Every final of a window is the same, at either hub and by any route. */
@@ -81,10 +87,11 @@ final class DerivedQueryJudge {
                         .allMatch(site -> site.hitsOfEachLog(answer.window(), 0).size() == 1);
     }
 
-    private Map<String, long[]> truthOf(Answer answer, List<Answer> sources) {
+    private Map<String, long[]> truthOf(
+            Answer answer, List<Answer> sources, Function<Answer, List<Answer.Coverage>> covered) {
         var rows = new HashMap<String, long[]>();
         for (Answer source : sources) {
-            source.sites().stream()
+            covered.apply(source).stream()
                     .flatMap(site -> histories.stream()
                             .filter(history -> history.name().equals(site.site()))
                             .flatMap(history -> history.hits(source.window(), site.through()).stream()))

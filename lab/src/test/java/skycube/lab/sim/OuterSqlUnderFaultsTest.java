@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -79,6 +80,7 @@ class OuterSqlUnderFaultsTest {
         for (Query query : queries) {
             awaitFinals(query, simulation.horizon());
         }
+        simulation.setAwaitedByClient(Optional.empty());
         for (Stream stream : streams) {
             checkThatItSkipsNoFinal(stream);
         }
@@ -131,6 +133,7 @@ class OuterSqlUnderFaultsTest {
     /** A final may be lost with a hub's disk, and so may a query. Other tests say when. */
     private void awaitFinals(Query query, long horizon) throws InterruptedException {
         for (long start = query.first(); start < horizon; start += WINDOW_MILLIS) {
+            simulation.setAwaitedByClient(Optional.of(new Span(start, start + WINDOW_MILLIS)));
             Object last = "no answer";
             for (boolean isOver = false; !isOver; simulation.world().timeline().runFor(isOver ? 0 : 5_000)) {
                 assertThat(now()).as("%s has %s", query.name(), last).isLessThan(horizon + BACKFILL_MILLIS);

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
@@ -26,6 +28,7 @@ import skycube.lab.sim.world.SimulatedHubStore;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.CatalogAndVoteLog;
 import skycube.site.uplink.Uplink;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 import skycube.wire.QueryOptions;
@@ -132,6 +135,58 @@ class ReplacementsTest {
         assertThat(historyAt(WEST).entries()).hasSize(2);
         hubs.reconnect(EAST);
         assertThat(finalsAt(WEST, 35, 40)).containsExactly("35-40 total").isEqualTo(finalsAt(EAST, 35, 40));
+    }
+
+    /** West needs nothing from the sites for the new definition, since they total its view for another query. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConfirmationThatIsLostWithItsHubsDiskHasGivenNoFinal(boolean restartsBefore) {
+        var losses = new LostMessages();
+        hubs = new TwoHubs(losses);
+        hubs.put(EAST, "other", BYTES.replace("total", "other"));
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(32);
+        losses.lose((from, message) -> from.equals("west") && LostMessages.hasEntries(message));
+        var _ = propose(
+                hubs.hub(EAST), request(BYTES, 5), hubs.machine(EAST).machine().now());
+        hubs.runWhile(() -> hubs.world().sites().stream()
+                        .flatMap(site -> site.catalog().live().stream().filter(one -> one.isAt(Stage.PROPOSED)))
+                        .count()
+                < 3);
+        hubs.cutOff(EAST);
+        hubs.run(2);
+        if (restartsBefore) {
+            hubs.machine(WEST).kill();
+            hubs.machine(WEST).start();
+        }
+        hubs.runUntil(70);
+        assertThat(historyAt(EAST).proposals()).hasSize(1);
+        assertThat(describe(hubs.answer(WEST, "all", 35))).isEqualTo("35-40 total");
+        List<String> shown = finalsAt(WEST, 30, 60);
+
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        losses.lose((_, _) -> false);
+        hubs.reconnect(EAST);
+        hubs.run(60);
+
+        assertThat(finalsAt(WEST, 30, 60)).hasSize(6).containsAll(shown).isEqualTo(finalsAt(EAST, 30, 60));
+    }
+
+    @Test
+    @KnownBug(
+            value = "a late proposal waits for the hub that may have made its windows final",
+            failsWith = "finals meanwhile")
+    void finalsGoOnWhileTheOtherHubIsAwayAfterALateProposal() {
+        hubs.runUntil(32);
+        hubs.cutOffOnceItHas(EAST, Stage.PROPOSED);
+        replace(EAST, request(BYTES, 5));
+        hubs.runUntil(80);
+        hubs.machine(WEST).kill();
+        hubs.reconnect(EAST);
+        hubs.runUntil(240);
+
+        assertThat(finalsAt(EAST, 30, 35)).containsExactly("30-35 n");
+        assertThat(finalsAt(EAST, 180, 185)).as("finals meanwhile").hasSize(1);
     }
 
     @Test

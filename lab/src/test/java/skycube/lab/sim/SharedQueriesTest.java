@@ -237,6 +237,31 @@ class SharedQueriesTest {
         assertThat(streamed).isNotEmpty().allMatch(Answer::exact);
     }
 
+    /** No record passes the filter, so the whole answer is exact until the flood, although sites send only buckets for percentiles. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "sqrt(%s)"})
+    void aFloodAtAHiddenSiteChangesNeitherExactNorDegradedBy(String form) throws Exception {
+        String median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE status = 599)";
+        String ownSite = "site = 's1'";
+        put("SELECT site, domain, %s AS n FROM requests GROUP BY site, domain".formatted(form.formatted(median)), true);
+        hubs.keepWatched(EAST, "q");
+        hubs.runUntil(27);
+        hubs.separate("s1", "east", "west");
+        assertThat(client(EAST).read("q", at(20), null).exact()).isTrue();
+        Answer before = read(EAST, ownSite, at(20));
+        hubs.world().network().setRate("s0", "east", 4_000);
+        hubs.world().network().setRate("s0", "west", 4_000);
+        hubs.producer(0).setFlood(400);
+        hubs.runUntil(55);
+
+        Answer after = read(EAST, ownSite, at(20));
+
+        assertThat(client(EAST).read("q", at(20), null).exact()).isFalse();
+        assertThat(after.sites()).hasSize(1).isEqualTo(before.sites());
+        assertThat(after.exact()).isEqualTo(before.exact());
+        assertThat(valuesOf(after)).isNotEmpty().isEqualTo(valuesOf(before));
+    }
+
     private void requireOwnRows(int hub) throws Exception {
         String columns = "SELECT site, status, domain, n FROM answers.q";
         for (String condition : CONDITIONS) {

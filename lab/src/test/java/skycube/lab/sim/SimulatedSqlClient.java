@@ -141,8 +141,18 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     /** Returns a list to which the stream's answers are added. */
     List<Answer> follow(String name) {
+        return follow(name, true);
+    }
+
+    /** @param needsEveryPosition it is false for a rule */
+    List<Answer> follow(String name, boolean needsEveryPosition) {
         var answers = new ArrayList<Answer>();
         var follower = new AnswerFollower() {
+            @Override
+            public boolean needsEveryPosition() {
+                return needsEveryPosition;
+            }
+
             @Override
             public void onAnswer(Answer answer) {
                 answers.add(answer);
@@ -182,7 +192,10 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     Answer askOnce(String sql, Span span, ReaderScope scope) throws InterruptedException {
-        TableCatalog tables = AnswersTable.catalog(this, standing, scope).or(lookups.catalog());
+        return askOnce(sql, span, AnswersTable.catalog(this, standing, scope).or(lookups.catalog()));
+    }
+
+    Answer askOnce(String sql, Span span, TableCatalog tables) throws InterruptedException {
         return new OneTimeSqlRunner(hub.schema(), POOL, new HubPartSource(this), tables)
                 .answer(new OneTimeQuestion(sql, span, PATIENCE_MILLIS), () -> false)
                 .answer();

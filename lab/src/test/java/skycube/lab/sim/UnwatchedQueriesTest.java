@@ -267,6 +267,15 @@ class UnwatchedQueriesTest {
                 .isEmpty();
     }
 
+    /** In this seed, both sites are short of memory, and stop following a running window just after its first reader has come. */
+    @Slow
+    @Test
+    @KnownBug(value = "a first reader does not wait for a dropped window", failsWith = "the first answer for q1")
+    void aFirstReaderWaitsForAWindowThatTheSitesMustBeAskedFor() {
+        assertThat(Simulation.run(ReaderVisits.in(Scenario.of(9_510_044))).report())
+                .isEmpty();
+    }
+
     private static void assertSeedsPass(int seeds, LongFunction<Scenario> draw) {
         assertThat(LongStream.rangeClosed(1, seeds)
                         .parallel()

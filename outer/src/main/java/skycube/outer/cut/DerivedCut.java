@@ -18,6 +18,7 @@ public record DerivedCut(String now, List<Source> sources, RowLocations location
      * @param read the places of those of the source's own columns that the query reads
      * @param merges for each column, how rows of several windows merge without changing the result. It is empty if they cannot
      * @param groupedKeys the places of the keys that every aggregation over the source groups by
+     * @param summedOutputs the places of the reader's outputs that are plain sums of this source's totals. It is empty unless every group is a row
      * @param bands SQL that cuts time into <em>bands</em>, within which all the query's tests of a window's time come out alike. Each
      *     row has a window's end from which on it holds, those outcomes, and whether the query needs such windows. {@code %1$d} is their length
      * @param seenMillis windows that ended this long before {@code now()}, or earlier, are not seen
@@ -29,6 +30,7 @@ public record DerivedCut(String now, List<Source> sources, RowLocations location
             List<Integer> read,
             List<OutputMergeRule> merges,
             List<Integer> groupedKeys,
+            List<Integer> summedOutputs,
             String bands,
             long seenMillis,
             Anchor anchor) {
@@ -68,6 +70,11 @@ public record DerivedCut(String now, List<Source> sources, RowLocations location
      */
     public static String tableOfInexactWindows(int source) {
         return "_inexact" + source;
+    }
+
+    /** The places of the outputs that are counts or sums of records, because they add up those of a source. */
+    public List<Integer> totals() {
+        return sources.size() == 1 ? sources.getFirst().summedOutputs() : List.of();
     }
 
     /** That SQL, for the window with that end. */

@@ -97,9 +97,24 @@ final class SourceUseFinder {
                                 .toList()
                         : List.of(),
                 canMerge ? List.copyOf(groupedKeys) : List.of(),
+                canMerge && is(query, "SELECT_NODE") ? summedOutputs(lineage.selectOf(query)) : List.of(),
                 bands(),
                 table.seenMillis(),
                 table.anchor());
+    }
+
+    private List<Integer> summedOutputs(Select select) {
+        List<JsonNode> outputs = Field.values(select.items());
+        boolean listsAllGroups = standIns.size() == 1
+                && mergeableRead(select).isPresent()
+                && select.having().isEmpty()
+                && select.node().get("modifiers").valueStream().allMatch(one -> is(one, "ORDER_MODIFIER"));
+        return IntStream.range(0, listsAllGroups ? outputs.size() : 0)
+                .filter(place -> !isWindow(outputs.get(place))
+                        && functionOf(outputs.get(place)).equals("sum"))
+                .filter(place -> !contains(spelledOut(outputs.get(place), select), node -> roleOf(node) == Role.VALUE))
+                .boxed()
+                .toList();
     }
 
     private Stream<Integer> places() {

@@ -30,7 +30,7 @@ record AnswersBlocks(AnswersLayout layout, List<StoredWindows> stored, Navigable
                 limits.iterator(),
                 limit -> new FlatIterator<>(
                         List.<Supplier<Iterator<ColumnBlock>>>of(
-                                        () -> new BlockCutter(rows.before(limit), false),
+                                        () -> rows.blocksBefore(limit),
                                         () -> only(wanted, others.getOrDefault(limit, List.of())))
                                 .iterator(),
                         Supplier::get));
@@ -60,14 +60,23 @@ record AnswersBlocks(AnswersLayout layout, List<StoredWindows> stored, Navigable
         private final List<Integer> wanted;
         private final NavigableMap<Span, Function<Span, Iterator<@Nullable Object[]>>> begun =
                 new TreeMap<>(Comparator.comparingLong(Span::start));
+        private final int[] outputs;
         private int unbegun;
 
         RowsInOrder(List<Integer> wanted) {
             this.wanted = wanted;
+            outputs = layout.outputsBehind(wanted);
         }
 
-        /** The next rows, up to the first window that starts at that time or later. */
-        Iterator<@Nullable Object[]> before(long limit) {
+        /** The next rows, up to the first window that starts at that time or later. Columns that repeat another or are constant cost nothing. */
+        Iterator<ColumnBlock> blocksBefore(long limit) {
+            return FlatIterator.mapped(
+                    new BlockCutter(before(limit), false),
+                    block -> layout.blockOf(
+                            block, stored.getFirst().firstWindow().length(), wanted));
+        }
+
+        private Iterator<@Nullable Object[]> before(long limit) {
             Iterator<Span> windows = new Iterator<>() {
                 @Override
                 public boolean hasNext() {
@@ -83,7 +92,8 @@ record AnswersBlocks(AnswersLayout layout, List<StoredWindows> stored, Navigable
             return new FlatIterator<>(
                     windows,
                     window -> FlatIterator.mapped(
-                            begun.pollFirstEntry().getValue().apply(window), row -> layout.rowOf(row, window, wanted)));
+                            begun.pollFirstEntry().getValue().apply(window),
+                            row -> layout.storedRowOf(row, window.start(), outputs)));
         }
 
         private void beginNext() {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
@@ -15,6 +16,7 @@ import skycube.duckdb.TypedColumn;
 import skycube.hub.answers.stored.StoredWindows;
 import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
+import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.SourceColumn.Role;
 import skycube.outer.cut.TableCatalog.KeyColumn;
@@ -31,8 +33,9 @@ final class AnswersLayout {
             new TypedColumn("final", "BOOLEAN"),
             new TypedColumn("missing_sites", "BIGINT"));
 
-    private static final int WINDOW_START = 0;
-    private static final int WINDOW_END = 1;
+    static final int WINDOW_START = 0;
+    static final int WINDOW_END = 1;
+    static final int MAYBE = OF_THE_WINDOW.size();
 
     /** What every row of a final has in {@code final}, {@code missing_sites} and {@code maybe}. */
     private static final List<Object> IN_FINALS = List.of(true, 0L, false);
@@ -74,7 +77,8 @@ final class AnswersLayout {
     }
 
     /** The columns of that query's table, with what a derived query must know of each. */
-    static List<SourceColumn> asSource(CutQuery cut, List<Plan> plans) {
+    static List<SourceColumn> asSource(CutQuery cut, List<Plan> plans, Optional<DerivedCut> derived) {
+        List<Integer> totals = derived.map(DerivedCut::totals).orElse(List.of());
         var layout = new AnswersLayout(cut.columns());
         var described = new ArrayList<SourceColumn>();
         for (TypedColumn column : layout.columns) {
@@ -84,7 +88,9 @@ final class AnswersLayout {
                     ? (place <= WINDOW_END ? Role.TIME : Role.STATE)
                     : ends >= 0
                             ? (ends % 2 == 0 ? Role.LOW : Role.HIGH)
-                            : roleOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans);
+                            : totals.contains(place - FIRST_OUTPUT)
+                                    ? Role.TOTAL
+                                    : roleOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans);
             described.add(new SourceColumn(
                     column.name(), column.type(), role, ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place)));
         }
@@ -134,22 +140,27 @@ final class AnswersLayout {
         return values.toArray();
     }
 
-    /** The wanted columns of a final's row, which has the query's columns. */
+    /** The places among the query's columns from which those columns of a final's row take their values. */
+    int[] outputsBehind(List<Integer> wanted) {
+        return wanted.stream()
+                .filter(column -> column >= FIRST_OUTPUT)
+                .mapToInt(this::outputOf)
+                .distinct()
+                .toArray();
+    }
+
+    /** A final's row with the columns of a stored block. Only its window's start and the needed outputs have values. */
     @Nullable
-    Object[] rowOf(@Nullable Object[] stored, Span window, List<Integer> wanted) {
-        @Nullable Object[] row = new Object[wanted.size()];
-        for (int place = 0; place < row.length; place++) {
-            int column = wanted.get(place);
-            row[place] = switch (column) {
-                case WINDOW_START -> (Object) window.start();
-                case WINDOW_END -> (Object) window.end();
-                default -> column < FIRST_OUTPUT ? IN_FINALS.get(column - WINDOW_END - 1) : stored[outputOf(column)];
-            };
+    Object[] storedRowOf(@Nullable Object[] values, Long windowStart, int[] needed) {
+        @Nullable Object[] row = new Object[StoredWindows.FIRST_OUTPUT + outputs];
+        row[StoredWindows.START_COLUMN] = windowStart;
+        for (int output : needed) {
+            row[StoredWindows.FIRST_OUTPUT + output] = values[output];
         }
         return row;
     }
 
-    /** The same for a whole stored block, whose chunks it does not decode. */
+    /** The wanted columns of a block of finals that has a stored block's columns. It decodes none of them. */
     ColumnBlock blockOf(ColumnBlock stored, long windowMillis, List<Integer> wanted) {
         byte[] starts = stored.chunks().get(StoredWindows.START_COLUMN);
         return new ColumnBlock(

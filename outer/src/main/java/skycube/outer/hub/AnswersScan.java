@@ -235,6 +235,11 @@ final class AnswersScan implements WindowTable.Scan {
                                 ? standing.whole(query, parts.answers(), shared).answer()
                                 : null;
             } catch (UnansweredException e) {
+                if (e.reason() == UnansweredException.Reason.NOT_FOUND) {
+                    throw new UnansweredException(
+                            UnansweredException.Reason.NOT_YET,
+                            use.name() + " has changed while it was read; ask again");
+                }
                 if (e.reason() != UnansweredException.Reason.EXPIRED) {
                     throw e;
                 }
@@ -257,7 +262,7 @@ final class AnswersScan implements WindowTable.Scan {
     private @Nullable Answer ofDerived(long start) throws InterruptedException {
         return use.wantsOnlyFinals()
                 ? standing.derived().finalOf(query, start).orElse(null)
-                : standing.derived().answer(query, start, null);
+                : standing.derived().answer(query, start, null, DerivedAnswers.Positions.AS_READ);
     }
 
     /** Small answers of neighbouring windows share their blocks. */

@@ -42,7 +42,15 @@ public record CompiledQuery(
 
     /** The columns of its {@code answers.NAME}. */
     List<SourceColumn> asSource() {
-        return AnswersLayout.asSource(cut, plans);
+        return AnswersLayout.asSource(cut, plans, derived);
+    }
+
+    /** Whether every group of what it reads is a row, as far as that is known. */
+    boolean listsAllGroups() {
+        return derived.map(own -> !own.totals().isEmpty())
+                .orElseGet(() -> plans.size() == 1
+                        && plans.getFirst().listsAll()
+                        && (!cut.hasOuter() || cut.membership().followsPart()));
     }
 
     /** The place of each column of the records that it shows as a group column, by that one's name in lower case. It is empty unless the query is shared. */

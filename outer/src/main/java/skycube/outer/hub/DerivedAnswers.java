@@ -34,6 +34,14 @@ import skycube.wire.QueryDefinition;
  * the whole. A final follows from the sources' finals alone, so each hub makes its own, once no replacement can change it. It is safe for any thread.
  */
 final class DerivedAnswers {
+    /** How an open answer treats windows that are at different positions of a site's log. */
+    enum Positions {
+        /** The answer is about the furthest. Windows that are behind give only lower bounds, as the parts of any query do. */
+        ONE,
+        /** Each window counts at its own, and {@code through} is only the least. This is for rules and tables, which go by the rows alone. */
+        AS_READ
+    }
+
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
     private final OuterEvaluator evaluator;
@@ -72,17 +80,18 @@ final class DerivedAnswers {
     }
 
     /** @throws UnansweredException if there is none */
-    Answer answer(QueryDefinition query, long start, @Nullable DerivedRevision after) throws InterruptedException {
+    Answer answer(QueryDefinition query, long start, @Nullable DerivedRevision after, Positions positions)
+            throws InterruptedException {
         if (after != null && after.start() != start) {
             throw new UnansweredException(
                     Reason.INVALID, "that is a revision of the window that starts at " + after.start());
         }
-        return read(query, start, after, false).orElseThrow();
+        return read(query, start, after, positions, false).orElseThrow();
     }
 
     /** It runs no SQL for a window that is not final. */
     Optional<Answer> finalOf(QueryDefinition query, long start) throws InterruptedException {
-        return read(query, start, null, true);
+        return read(query, start, null, Positions.AS_READ, true);
     }
 
     /** The final answer, if the hub has made or copied it. */
@@ -97,7 +106,8 @@ final class DerivedAnswers {
                 blocks -> OuterRows.ofBlocks(blocks, cut));
     }
 
-    private Optional<Answer> read(QueryDefinition query, long start, @Nullable DerivedRevision after, boolean onlyFinal)
+    private Optional<Answer> read(
+            QueryDefinition query, long start, @Nullable DerivedRevision after, Positions positions, boolean onlyFinal)
             throws InterruptedException {
         SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, it, now));
         Span window = query.windows().window(start);
@@ -125,7 +135,7 @@ final class DerivedAnswers {
             if (onlyFinal && !isFinal) {
                 return Optional.empty();
             }
-            Answer part = partOf(window, read, tables, isReady, isFinal, state.endedBy(), after);
+            Answer part = partOf(window, read, tables, isReady, isFinal, state, after, positions);
             Answer whole = evaluator.answer(compiled, List.of(part)).answer();
             if (isFinal) {
                 store(compiled, whole, period.keep(state.finalsKeptMillis()));
@@ -170,8 +180,9 @@ final class DerivedAnswers {
             SourceTables tables,
             boolean isReady,
             boolean isFinal,
-            long endedBy,
-            @Nullable DerivedRevision after) {
+            SourceReader.HubState state,
+            @Nullable DerivedRevision after,
+            Positions positions) {
         WindowsSummary all = read.all();
         WindowCoverageSum coverage = all.coverage();
         if (all.hasExpired() && coverage.sites().isEmpty() && coverage.missing().isEmpty()) {
@@ -179,12 +190,23 @@ final class DerivedAnswers {
         }
         Map<String, Integer> silent = read.newest().coverage().sites().stream()
                 .collect(Collectors.toMap(Coverage::site, Coverage::silentProducers));
+        Map<String, Long> ahead =
+                positions == Positions.ONE && !isReady ? sources.sitesWithRecordsAhead(read, state) : Map.of();
+        if (!ahead.isEmpty()) {
+            tables.addUnreadWindows();
+        }
+        boolean isLoose = positions == Positions.ONE
+                && tables.loosenStretches(windows -> ahead.isEmpty() ? windows.isBehind(all) : !windows.isFinal());
         List<Coverage> sites = coverage.sites().stream()
                 .map(site -> new Coverage(
                         site.site(),
-                        site.through(),
+                        positions == Positions.ONE
+                                ? Math.max(
+                                        all.furthestThrough(site.site()),
+                                        site.complete() ? 0 : ahead.getOrDefault(site.site(), 0L))
+                                : all.leastThrough(site),
                         site.complete()
-                                && window.end() <= endedBy
+                                && window.end() <= state.endedBy()
                                 && !coverage.missing().contains(site.site()),
                         site.late(),
                         site.degradedBy(),
@@ -203,8 +225,7 @@ final class DerivedAnswers {
                                 .map(site -> new DerivedRevision.Site(
                                         site.site(),
                                         site.through(),
-                                        all.furthestThrough().getOrDefault(site.site(), site.through())
-                                                - site.through(),
+                                        Math.max(0, all.furthestThrough(site.site()) - site.through()),
                                         site.complete()))
                                 .toList());
         if (after != null && !isFinal && !revision.follows(after, sites, all)) {
@@ -214,7 +235,7 @@ final class DerivedAnswers {
                 window,
                 revision.text(),
                 isFinal,
-                coverage.isExact(),
+                coverage.isExact() && !isLoose && ahead.isEmpty(),
                 sites,
                 coverage.missing(),
                 coverage.writtenOff(),

@@ -255,7 +255,11 @@ final class DerivedFollower {
         window.readAt = time;
         boolean hasEndedAtHub = hasEnded && (window.wasEnded || start + coming.length() <= hub.ask(Hub::endedBy));
         try {
-            Answer answer = answers.answer(query, start, after != null && after.start() == start ? after : null);
+            Answer answer = answers.answer(
+                    query,
+                    start,
+                    after != null && after.start() == start ? after : null,
+                    follower.needsEveryPosition() ? DerivedAnswers.Positions.ONE : DerivedAnswers.Positions.AS_READ);
             window.isDue = DerivedRevision.of(answer)
                     .filter(DerivedRevision::awaitsClaim)
                     .isPresent();

@@ -83,12 +83,13 @@ record DerivedRevision(long start, long process, long rows, boolean awaitsClaim,
         }
         Map<String, Answer.Coverage> own =
                 covered.stream().collect(Collectors.toMap(Answer.Coverage::site, site -> site));
+        Map<String, Long> least = windows.coverage().sites().stream()
+                .collect(Collectors.toMap(Answer.Coverage::site, windows::leastThrough));
         return (windows.coverage().isExact() || rows == other.rows)
                 && other.sites.stream()
                         .allMatch(seen -> own.get(seen.name) instanceof Answer.Coverage site
                                 ? site.dataLoss()
-                                        || (!windows.lacking().contains(seen.name)
-                                                && site.through() >= seen.furthest()
+                                        || (least.getOrDefault(seen.name, 0L) >= seen.furthest()
                                                 && (site.complete() || !seen.isComplete))
                                 : windows.coverage().writtenOff().contains(seen.name));
     }

@@ -110,9 +110,11 @@ public final class SharedAnswerFilter {
                 part.drained());
     }
 
+    /** Whether an open answer is exact as a whole depends on the hidden sites, so it must not decide what the others are said to have given up. */
     private List<Answer.Coverage> seenSitesOf(Answer answer) {
         return answer.sites().stream()
                 .filter(site -> sees(site.site(), answer.window()))
+                .map(site -> answer.isFinal() ? site : site.degradedByAllItGaveUp())
                 .toList();
     }
 

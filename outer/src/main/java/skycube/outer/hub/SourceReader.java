@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -31,6 +35,9 @@ import skycube.wire.QueryDefinition;
 final class SourceReader {
     private static final long BANDS_MILLIS = 10_000;
 
+    /** Sites take records that are up to ten minutes ahead of their clocks. */
+    private static final long AHEAD_MILLIS = 660_000;
+
     /**
      * What the hub's thread has said for one read.
      *
@@ -44,8 +51,11 @@ final class SourceReader {
             QueryHistories histories,
             Map<Long, SourceChanges.Roots> roots) {}
 
-    /** @param newest those of the windows that end within the reader's own, or else of the last one */
-    record Summaries(WindowsSummary all, WindowsSummary newest) {}
+    /**
+     * @param newest those of the windows that end within the reader's own, or else of the last one
+     * @param neededUntil by definition of a source, the end of its last window that the reader needs, whether or not that has begun
+     */
+    record Summaries(WindowsSummary all, WindowsSummary newest, Map<QueryDefinition, Long> neededUntil) {}
 
     /** The windows that end from that time on, up to the next band's. */
     private record Band(long firstEnd, boolean isNeeded) {}
@@ -92,7 +102,7 @@ final class SourceReader {
 
     /** Adds the rows to those tables. */
     Summaries read(DerivedCut cut, Span window, HubState state, SourceTables tables) throws InterruptedException {
-        var summaries = new Summaries(WindowsSummary.NO_WINDOWS, WindowsSummary.NO_WINDOWS);
+        var summaries = new Summaries(WindowsSummary.NO_WINDOWS, WindowsSummary.NO_WINDOWS, Map.of());
         for (int number = 0; number < cut.sources().size(); number++) {
             DerivedCut.Source source = cut.sources().get(number);
             for (DefinitionPeriod period : state.histories().of(source.query()).periods()) {
@@ -101,6 +111,38 @@ final class SourceReader {
             }
         }
         return summaries;
+    }
+
+    /**
+     * The positions of the sites that have booked records ahead, which the reader needs but cannot see before their windows begin. Call it after
+     * {@link #read}, so that they are no lower than those of the answers.
+     */
+    Map<String, Long> sitesWithRecordsAhead(Summaries read, HubState state) {
+        var positions = new HashMap<String, Long>();
+        read.neededUntil().forEach((source, end) -> {
+            for (DefinitionPeriod root : state.histories().rootsOf(source)) {
+                WindowSeries series = root.definition().windows();
+                List<Span> windows = series.startingFrom(state.time() + 1)
+                        .begunBy(Math.min(
+                                Math.min(end - series.length(), root.until() - 1), state.time() + AHEAD_MILLIS))
+                        .toList();
+                for (QueryDefinition part : windows.isEmpty()
+                        ? List.<QueryDefinition>of()
+                        : root.definition().parts()) {
+                    hub.ask((it, _) -> it.sitesWithRecordsIn(part, windows))
+                            .forEach((site, through) -> positions.merge(site, through, Math::max));
+                }
+            }
+        });
+        return positions;
+    }
+
+    /** Whether more records can neither end a row of that definition, nor lower one of its totals. */
+    private boolean onlyGrows(QueryDefinition definition, QueryHistories histories) {
+        return standing.compile(definition).listsAllGroups()
+                && definition.sources().stream()
+                        .flatMap(source -> histories.of(source).periods().stream())
+                        .allMatch(period -> onlyGrows(period.definition(), histories));
     }
 
     private SourceScan newScan(DefinitionPeriod period, HubState state) {
@@ -176,8 +218,10 @@ final class SourceReader {
         Summaries addTo(Summaries before, DerivedCut cut, Span window) throws InterruptedException {
             long slide = windows.slide();
             long oldest = Math.max(windows.first() + windows.length(), window.end() - source.seenMillis() + 1);
-            long lastStart = Math.min(Math.min(period.until() - 1, state.time()), window.end() - windows.length());
+            long lastStart = Math.min(period.until() - 1, window.end() - windows.length());
             long last = Math.floorDiv(lastStart + windows.length(), slide);
+            long lastBegun = Math.floorDiv(state.time() + windows.length(), slide);
+            var neededUntil = new LinkedHashMap<>(before.neededUntil());
             long firstNewest = Math.min(window.start() / slide + 1, window.end() / slide);
             WindowsSummary all = before.all();
             WindowsSummary newest = before.newest();
@@ -187,13 +231,15 @@ final class SourceReader {
             for (int band = 0; band + 1 < found.size(); band++) {
                 long first = Math.ceilDiv(Math.max(oldest, found.get(band).firstEnd()), slide);
                 long end = Math.min(last + 1, Math.ceilDiv(found.get(band + 1).firstEnd(), slide));
-                if (found.get(band).isNeeded()) {
+                if (found.get(band).isNeeded() && first < end) {
+                    neededUntil.put(period.definition(), (end - 1) * slide);
+                    end = Math.min(end, lastBegun + 1);
                     WindowsSummary recent = add(Math.max(first, firstNewest), end - 1);
                     all = all.plus(add(first, Math.min(firstNewest, end) - 1)).plus(recent);
                     newest = newest.plus(recent);
                 }
             }
-            return new Summaries(all, newest);
+            return new Summaries(all, newest, neededUntil);
         }
 
         private WindowsSummary add(long first, long last) throws InterruptedException {
@@ -202,7 +248,13 @@ final class SourceReader {
             }
             Span window = windows.window(first * windows.slide() - windows.length());
             tables.note(first);
-            return source.merges().isEmpty() ? addEachWindow(window, last) : addMerged(window, first, last);
+            boolean isMerged = !source.merges().isEmpty();
+            WindowsSummary summary = isMerged ? addMerged(window, first, last) : addEachWindow(window, last);
+            LongList starts = LongArrayList.toList(LongStream.rangeClosed(first, isMerged ? first : last)
+                    .map(end -> end * windows.slide() - windows.length()));
+            tables.endStretch(new SourceTables.Stretch(
+                    number, starts, windows.length(), summary, onlyGrows(period.definition(), state.histories())));
+            return summary;
         }
 
         private WindowsSummary addEachWindow(Span first, long last) throws InterruptedException {
@@ -228,7 +280,7 @@ final class SourceReader {
                     source.columns().stream()
                             .map(column -> source.read().indexOf(column.valuePlace()))
                             .toList(),
-                    window);
+                    firstExactOf(run, window));
             tables.addRows(
                     number,
                     run.unmerged().stream().mapToLong(ColumnBlock::rows).sum(),
@@ -237,6 +289,18 @@ final class SourceReader {
             tables.addInexact(number, run.inexact(), places, isOnePerGroup);
             tables.note(run.digest());
             return run.summary();
+        }
+
+        /** Merged rows must pass for those of an exact window, or their groups would count as listed in one that may have left them out. */
+        private Span firstExactOf(MergedWindowsCache.Run run, Span first) {
+            var inexact = run.inexact().stream()
+                    .map(window -> window.unlisted()[AnswersLayout.WINDOW_START])
+                    .collect(Collectors.toSet());
+            long start = first.start();
+            while (inexact.contains(start)) {
+                start += windows.slide();
+            }
+            return windows.window(start);
         }
     }
 }

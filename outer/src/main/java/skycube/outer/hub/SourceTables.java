@@ -1,11 +1,17 @@
 package skycube.outer.hub;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +24,7 @@ import skycube.duckdb.BlockTable;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.TypedColumn;
 import skycube.outer.cut.DerivedCut;
+import skycube.outer.cut.SourceColumn;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -29,11 +36,21 @@ final class SourceTables implements Rows, AutoCloseable {
     /** Gives some rows, with the columns at those places. */
     interface Blocks extends Function<List<Integer>, Iterator<ColumnBlock>> {}
 
-    private record Piece(int source, long rows, Blocks blocks) {}
+    /**
+     * Some consecutive windows of one source.
+     *
+     * @param starts if their rows are merged, it has only the first, for which they all pass
+     * @param onlyGrows whether more records can neither end a row nor lower a total
+     */
+    record Stretch(int source, LongList starts, long length, WindowsSummary summary, boolean onlyGrows) {}
+
+    /** @param stretch the place of its {@link Stretch} */
+    private record Piece(int source, int stretch, long rows, Blocks blocks) {}
 
     private final List<DerivedCut.Source> sources;
     private final List<Piece> pieces = new ArrayList<>();
     private final List<Piece> inexact = new ArrayList<>();
+    private final List<Stretch> stretches = new ArrayList<>();
     private final List<SourceScan> scans = new ArrayList<>();
     private long digest;
 
@@ -70,6 +87,7 @@ final class SourceTables implements Rows, AutoCloseable {
     void addRows(int source, long rows, List<Integer> places, Blocks blocks) {
         pieces.add(new Piece(
                 source,
+                stretches.size(),
                 rows,
                 wanted -> withColumns(wanted.stream().map(places::get).toList(), blocks)));
     }
@@ -79,6 +97,7 @@ final class SourceTables implements Rows, AutoCloseable {
         List<Object> ofWindow = List.of(window.start(), window.end(), true, 0L, false);
         pieces.add(new Piece(
                 source,
+                stretches.size(),
                 merged.stream().mapToLong(ColumnBlock::rows).sum(),
                 wanted -> withColumns(
                         wanted.stream().map(places::get).toList(),
@@ -94,10 +113,90 @@ final class SourceTables implements Rows, AutoCloseable {
                                 Stream.of(window.hasUnlisted(), isOnePerGroup))
                         .toArray())
                 .toList();
-        inexact.add(new Piece(
+        inexact.add(pieceOf(source, stretches.size(), rows));
+    }
+
+    private static Piece pieceOf(int source, int stretch, List<@Nullable Object[]> rows) {
+        return new Piece(
                 source,
+                stretch,
                 rows.size(),
-                wanted -> FlatIterator.mapped(new BlockCutter(rows.iterator(), false), block -> block.only(wanted))));
+                wanted -> FlatIterator.mapped(new BlockCutter(rows.iterator(), false), block -> block.only(wanted)));
+    }
+
+    /** Says whose rows have been added since the last call. */
+    void endStretch(Stretch stretch) {
+        stretches.add(stretch);
+    }
+
+    /** Says that each source may have rows in windows that were not read. */
+    void addUnreadWindows() {
+        for (int source = 0; source < sources.size(); source++) {
+            inexact.add(pieceOf(source, -1, Collections.singletonList(unlistedRowOf(source))));
+        }
+        note(-1);
+    }
+
+    /** A row for {@link DerivedCut#tableOfInexactWindows} which says that any rows may be unlisted. */
+    private @Nullable Object[] unlistedRowOf(int source, Object... times) {
+        int columns = sources.get(source).columns().size();
+        @Nullable Object[] row = Arrays.copyOf(times, columns + 2, Object[].class);
+        row[columns] = true;
+        row[columns + 1] = false;
+        return row;
+    }
+
+    /** Leaves of each such stretch only what further batches cannot make untrue. Returns whether there was one. */
+    boolean loosenStretches(Predicate<WindowsSummary> isBehind) {
+        int[] behind = IntStream.range(0, stretches.size())
+                .filter(place -> isBehind.test(stretches.get(place).summary()))
+                .toArray();
+        for (int place : behind) {
+            Stretch stretch = stretches.get(place);
+            pieces.replaceAll(piece -> piece.stretch() == place ? withOnlyLowerBounds(piece, stretch) : piece);
+            inexact.removeIf(piece -> piece.stretch() == place);
+            inexact.add(pieceOf(
+                    stretch.source(),
+                    place,
+                    stretch.starts()
+                            .longStream()
+                            .<@Nullable Object[]>mapToObj(
+                                    start -> unlistedRowOf(stretch.source(), start, start + stretch.length()))
+                            .toList()));
+            note(place);
+        }
+        return behind.length > 0;
+    }
+
+    private Piece withOnlyLowerBounds(Piece piece, Stretch stretch) {
+        List<SourceColumn> columns = sources.get(piece.source()).columns();
+        long start = stretch.starts().getLong(0);
+        IntPredicate isKept = place -> switch (columns.get(place).role()) {
+            case TIME -> stretch.starts().size() > 1;
+            case STATE -> place != AnswersLayout.MAYBE || stretch.onlyGrows();
+            case KEY, TOTAL, VALUE -> true;
+            case LOW ->
+                stretch.onlyGrows()
+                        && columns.get(columns.get(place).valuePlace()).role() == SourceColumn.Role.TOTAL;
+            case HIGH -> false;
+        };
+        Map<Integer, Object> constants = Map.of(
+                AnswersLayout.WINDOW_START,
+                start,
+                AnswersLayout.WINDOW_END,
+                start + stretch.length(),
+                AnswersLayout.MAYBE,
+                true);
+        return new Piece(
+                piece.source(),
+                piece.stretch(),
+                piece.rows(),
+                wanted -> withColumns(
+                        wanted.stream()
+                                .map(place -> isKept.test(place) ? place : -1)
+                                .toList(),
+                        piece.blocks(),
+                        column -> constants.get(wanted.get(column))));
     }
 
     /** @param added it tells the rows that have been added last from any others */

@@ -281,7 +281,8 @@ public final class StandingAnswerService {
             throws InterruptedException {
         PartAnswers parts = readParts(query, start, after);
         if (parts.query().isDerived()) {
-            return new WholeAnswer(derived.answer(parts.query(), start, parts.derivedRevision()), false);
+            return new WholeAnswer(
+                    derived.answer(parts.query(), start, parts.derivedRevision(), DerivedAnswers.Positions.ONE), false);
         }
         WholeAnswer whole = whole(parts.query(), parts.answers(), reader.get());
         if (after != null && whole.isStandIn()) {
@@ -375,7 +376,9 @@ public final class StandingAnswerService {
                 .map(part -> Plan.compileStored(schema.get(), part))
                 .toList();
         return AnswersLayout.asSource(
-                request.cut().map(CutQueryCodec::load).orElseGet(() -> CutQuery.of(plans.getFirst())), plans);
+                request.cut().map(CutQueryCodec::load).orElseGet(() -> CutQuery.of(plans.getFirst())),
+                plans,
+                request.cut().flatMap(CutQueryCodec::loadDerived));
     }
 
     ScanMemory scanMemory() {

@@ -58,6 +58,22 @@ record WindowsSummary(
         return nextEnd == Long.MIN_VALUE;
     }
 
+    /** The position up to which all the windows have that site's batches. */
+    long leastThrough(Answer.Coverage site) {
+        return lacking.contains(site.site()) ? 0 : site.through();
+    }
+
+    long furthestThrough(String site) {
+        return furthestThrough.getOrDefault(site, 0L);
+    }
+
+    /** Whether one of these windows may lack a batch that one of those has. */
+    boolean isBehind(WindowsSummary other) {
+        return lacking.stream().anyMatch(site -> other.furthestThrough(site) > 0)
+                || coverage.sites().stream()
+                        .anyMatch(site -> !site.complete() && site.through() < other.furthestThrough(site.site()));
+    }
+
     WindowsSummary plus(WindowsSummary other) {
         var furthest = new HashMap<>(furthestThrough);
         other.furthestThrough.forEach((site, through) -> furthest.merge(site, through, Math::max));

@@ -84,6 +84,20 @@ class DerivedCutTest {
         assertThat(cut.membership().hasUpperLimit()).isEqualTo(waits);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        [1, 2] | SELECT domain, sum(hits), sum(errors) FILTER (RECENT), max(mean), -sum(hits) FROM answers.h GROUP BY 1 ORDER BY 2
+        []     | SELECT domain, sum(hits) FROM answers.h GROUP BY 1 HAVING sum(hits) < 9
+        []     | SELECT domain, sum(hits) FROM answers.h GROUP BY 1 ORDER BY 2 LIMIT 3
+        []     | SELECT sum(hits - errors) FROM answers.h
+        []     | SELECT sum(hits) FROM answers.h WHERE errors = 0
+        []     | SELECT sum(n) FROM (SELECT -sum(hits) AS n FROM answers.h GROUP BY domain)
+        """)
+    @Slow
+    void onlyAPlainSumOfTotalsInAListingIsATotalItself(String places, String sql) throws Exception {
+        assertThat(cut(sql).sources().totals()).hasToString(places);
+    }
+
     @Test
     @Slow
     void aRowGoesByItsOwnSiteIfTheSourcesRowsDo() throws Exception {
@@ -104,7 +118,7 @@ class DerivedCutTest {
     private static QueryCutter.Derived cut(String sql) throws InterruptedException {
         var table = new SourceTable(
                 1,
-                AnswersLayout.asSource(CutQuery.of(HEALTH), List.of(HEALTH)),
+                AnswersLayout.asSource(CutQuery.of(HEALTH), List.of(HEALTH), Optional.empty()),
                 RowLocations.of(HEALTH),
                 false,
                 86_400_000,

@@ -316,6 +316,7 @@ final class FrameDelivery {
             // The frames behind the gap will never be acknowledged, and may be all that a thin link has room for.
             reader.hubConnection.abandon(chain);
         }
+        reader.hubConnection.onResending(chain, reader.sent);
         reader.sent = reader.acknowledged;
         reader.hasGap = false;
         reader.stirredAt = now.elapsed();

@@ -63,6 +63,11 @@ final class HubConnection {
     private FrameChainId knownChain = FrameChainId.NONE;
 
     private long knownBefore;
+
+    /** The hub may also have got the frames of that chain before that number by another way. */
+    private FrameChainId resentChain = FrameChainId.NONE;
+
+    private long resentBefore;
     private @Nullable Session session;
     /** When the hub came back. A session that only takes another route does not count. */
     private long changedAt;
@@ -244,22 +249,47 @@ final class HubConnection {
     }
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
-    void onDelivered(FrameChainId chain, long next, long waitedMillis, Now now) {
+    void onDelivered(FrameChainId chain, long next, long waitedAtHubMillis, Now now) {
         know(chain, next);
+        boolean isLate = now.since(polledAt) > LONG_TURN_MILLIS;
+        long unreadMillis = isLate && session != null
+                ? now.since(Math.max(polledAt, session.connection().messageArrivedAt()))
+                : 0;
+        long waitedMillis = waitedAtHubMillis + Math.max(0, unreadMillis);
         while (!inFlight.isEmpty()) {
             Sent sent = inFlight.getFirst();
             int age = sent.chain().compareTo(chain);
             if (age > 0 || (age == 0 && sent.number() >= next)) {
                 return;
             }
-            LinkControl.Flight flight = inFlight.removeFirst().flight().without(waitedMillis);
+            LinkControl.Flight flight = withoutWait(inFlight.removeFirst(), waitedMillis, now);
             inFlight.replaceAll(later -> later.with(later.flight().given(flight, now.elapsed() - waitedMillis)));
-            if (now.since(polledAt) > LONG_TURN_MILLIS) {
+            if (isLate) {
                 budget.onDeliveredLate(flight, now);
             } else {
                 budget.onDelivered(flight, now);
             }
         }
+    }
+
+    /** That chain's frames before that number have set out for this hub, and may now go again by another way. */
+    void onResending(FrameChainId chain, long before) {
+        resentBefore = chain.equals(resentChain) ? Math.max(resentBefore, before) : before;
+        resentChain = chain;
+    }
+
+    /**
+     * A frame that went again may be acknowledged for its earlier copy, and when a frame left after a long turn is only a guess. Neither
+     * may pass for quicker than a round trip, or all others would seem late.
+     */
+    private LinkControl.Flight withoutWait(Sent sent, long waitedMillis, Now now) {
+        boolean isInDoubt =
+                sent.flight().waitedMillis() > 0 || (sent.chain().equals(resentChain) && sent.number() < resentBefore);
+        LinkControl.Flight flight = sent.flight().without(waitedMillis);
+        long latest = now.elapsed() - budget.roundTripMillis();
+        return isInDoubt && flight.sentAt() > latest
+                ? new LinkControl.Flight(flight.bytes(), flight.bytesAhead(), latest, flight.waitedMillis())
+                : flight;
     }
 
     /** Frames that the hub will not acknowledge as they are, since it could not apply them. */

@@ -32,8 +32,11 @@ final class SendPolicy {
     /** Narrow bounds are promised from 15 s into a window, and by then a later report than one of this age has come. */
     private static final long YOUNG_MILLIS = FreshnessBudget.LIMIT_MILLIS - FreshnessBudget.REPORT_GAP_MILLIS;
 
-    /** Holding back fewer groups would save less than the hub's orders about them cost. */
-    private static final int MANY_GROUPS = 1_000;
+    /** A report of this many groups costs about as much as the heartbeats between two reports. */
+    private static final int MANY_GROUPS = 200;
+
+    /** Should the site be cut off, a hub lacks the groups of no more than this. A window of a minute is sealed before. */
+    private static final long LONGEST_HOLD_MILLIS = 75_000;
 
     private static final SendThreshold CLOSED = new SendThreshold(0, 1L << 60, 0);
 
@@ -45,10 +48,15 @@ final class SendPolicy {
     private boolean isShortListing;
     private int depth;
 
-    /** Whether only listings that nobody watches demand these windows, and not as panes of longer ones. */
+    /** Whether only listings that nobody watches demand these windows. */
     private boolean isUnwatchedListing;
 
+    private boolean arePanes;
+
     private boolean holdsBackOpenWindows;
+
+    /** The wall time of the last refresh that did not hold back the open windows. */
+    private long groupsSentAt = Long.MIN_VALUE;
 
     /** The latest end of a window that has sent many groups in one block. */
     private long manyGroupsUntil = Long.MIN_VALUE;
@@ -97,18 +105,32 @@ final class SendPolicy {
         listsAll = demands.stream().anyMatch(ViewDemand::listsAll);
         isShortListing = !demands.isEmpty() && isShort(demands.getFirst().view());
         depth = demands.stream().mapToInt(ViewDemand::depth).max().orElse(0);
-        isUnwatchedListing = demands.stream()
-                .allMatch(demand ->
-                        demand.listsAll() && demand.pace() != ReportPace.AT_REFRESH && demand.reachMillis() == 0);
+        isUnwatchedListing = !whole
+                && demands.stream().allMatch(demand -> demand.listsAll() && demand.pace() != ReportPace.AT_REFRESH);
+        arePanes = demands.stream().anyMatch(demand -> demand.reachMillis() > 0);
         holdsBackOpenWindows &= isUnwatchedListing;
     }
 
-    /** The report that brings an unwatched listing's seal would send the first seconds of the next window too. They can wait. */
+    /**
+     * Decides whether an unwatched listing reports only the coverage and caps of its open windows. Its groups then wait for the seal or
+     * for a reader. It does so in a window's first seconds, and while so many groups are large that sending only those saves little.
+     */
     void beforeRefresh(Stream<WindowOutbox> open, Now now) {
         List<WindowOutbox> outboxes = isUnwatchedListing ? open.toList() : List.of();
-        holdsBackOpenWindows = outboxes.stream().anyMatch(outbox -> outbox.withheldGroups() >= MANY_GROUPS)
-                && outboxes.stream()
-                        .allMatch(outbox -> now.wall() - outbox.window().start() < YOUNG_MILLIS);
+        long oldestStart = outboxes.stream()
+                .mapToLong(outbox -> outbox.window().start())
+                .min()
+                .orElse(now.wall());
+        boolean areYoung = !arePanes && now.wall() - oldestStart < YOUNG_MILLIS;
+        boolean isWorthHolding = outboxes.stream()
+                .filter(outbox -> outbox.withheldGroups() > MANY_GROUPS)
+                .anyMatch(outbox -> outbox.hasHighShareOfLargeGroups() || areYoung);
+        holdsBackOpenWindows = isWorthHolding && now.wall() - Math.max(oldestStart, groupsSentAt) < LONGEST_HOLD_MILLIS;
+        groupsSentAt = holdsBackOpenWindows ? groupsSentAt : now.wall();
+    }
+
+    boolean holdsBackOpenWindows() {
+        return holdsBackOpenWindows;
     }
 
     private static boolean isShort(View view) {

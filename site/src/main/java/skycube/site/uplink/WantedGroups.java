@@ -180,7 +180,7 @@ final class WantedGroups {
 
     /** Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch. */
     private List<GroupKey> takeNames(int maxCells, boolean isChanged) {
-        if (isChanged) {
+        if (isChanged && (selectors.get().isSealed() || !policy.holdsBackOpenWindows())) {
             names.addAll(requireNonNullElse(unnamedWatched, policy.watched()));
         }
         unnamedWatched = null;

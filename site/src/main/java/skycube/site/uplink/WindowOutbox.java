@@ -47,6 +47,7 @@ final class WindowOutbox {
     private final long[] totals;
 
     private final WindowThresholds thresholds;
+    private final LargeGroupShare largeGroups = new LargeGroupShare();
     private WantedGroups wanted;
     private RankResponder ranks;
     private boolean hasDroppedHistograms;
@@ -141,6 +142,11 @@ final class WindowOutbox {
 
     int withheldGroups() {
         return withholding.groups();
+    }
+
+    /** See {@link LargeGroupShare}. */
+    boolean hasHighShareOfLargeGroups() {
+        return slides().isEmpty() && largeGroups.isHigh(withholding);
     }
 
     /** Whether a pass over its groups is slow. */
@@ -436,6 +442,7 @@ final class WindowOutbox {
         }
         WantedGroups.Taken taken = wanted.take(maxCells, changed, hasTime);
         PartialTotals block = taken.totals();
+        largeGroups.onReport(block.size(), withholding.groups());
         if (withholding.groups() == 0 && !isSummarized()) {
             histograms.lackingDetail().forEach(name -> block.groups().row(name.bytes(), 0, name.bytes().length));
         }

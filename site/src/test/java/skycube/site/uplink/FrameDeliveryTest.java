@@ -17,7 +17,7 @@ import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.SessionMessage;
 
-/** West is slow, and is passed over while it has a frame that it will never acknowledge. */
+/** West is slow, and so its frames change their way. */
 class FrameDeliveryTest {
     private static final FrameMessage.Origin ORIGIN =
             new FrameMessage.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
@@ -54,6 +54,34 @@ class FrameDeliveryTest {
         delivery.onAck(west.link, new FrameMessage.Ack(CHAIN, 1, true, 0), now);
 
         assertWestIsSentAFrame();
+    }
+
+    @Test
+    void theWaitOfARelayedFrameDoesNotShortenTheRoundTripOfItsDirectCopy() {
+        east.setRelaying(true);
+        delivery.poll(now);
+        delivery.add(FRAME, now);
+        pass(300);
+        acknowledgeFirstFrame(east, 0);
+        east.setRelaying(false);
+        assertWestIsSentAFrame();
+
+        pass(300);
+        acknowledgeFirstFrame(west, 280);
+
+        assertThat(budget.roundTripMillis()).isGreaterThanOrEqualTo(300);
+    }
+
+    private void pass(long millis) {
+        for (long end = now.elapsed() + millis; now.elapsed() < end; ) {
+            now = new Now(now.elapsed() + 50, now.wall() + 50);
+            List.of(east, west).forEach(hub -> hub.link.poll(1, Catalog.EMPTY, false, now));
+        }
+    }
+
+    private void acknowledgeFirstFrame(FakeHub hub, long waitedMillis) {
+        hub.link.onDelivered(CHAIN, 1, waitedMillis, now);
+        delivery.onAck(hub.link, new FrameMessage.Ack(CHAIN, 1, false, waitedMillis), now);
     }
 
     private void passOverWest() {

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
@@ -32,6 +34,7 @@ final class HubConnectionTest implements Connection {
             new HubConnection("fra", "east", _ -> this, new TreeMap<>(), congestion);
     private long time;
     private long waitAtHub;
+    private long knownUnreadMillis;
     private long sentAt;
 
     @BeforeEach
@@ -71,15 +74,18 @@ final class HubConnectionTest implements Connection {
         assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
-    @Test
-    void aRateThatFellWhileTheHubKeptAFrameComesBack() {
+    @ParameterizedTest(name = "the hub owns up to {0} ms, and its word lies unread for {1} ms")
+    @CsvSource({"7900, 0", "7000, 0", "7900, 5000"})
+    void aRateThatFellWhileTheHubKeptAFrameComesBack(long waitedMillis, long unreadMillis) {
         hubConnection.send(frame(0), now());
         for (int turn = 0; turn < 160; turn++) {
             turn(50);
         }
         assertThat(congestion.bytesPerSecond()).isLessThan(firstRate / 10);
 
-        hubConnection.onDelivered(CHAIN, 1, 7_900, now());
+        time += unreadMillis;
+        knownUnreadMillis = unreadMillis;
+        hubConnection.onDelivered(CHAIN, 1, waitedMillis, now());
         assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
@@ -104,6 +110,18 @@ final class HubConnectionTest implements Connection {
         }
 
         assertThat(congestion.bytesPerSecond()).isEqualTo(firstRate);
+    }
+
+    @Test
+    void aFrameThatLeftEarlyInALongTurnDoesNotShortenTheRoundTrip() {
+        long roundTripMillis = congestion.roundTripMillis();
+        hubConnection.send(frame(0), now());
+        turn(1_000);
+        turn(50);
+
+        hubConnection.onDelivered(CHAIN, 1, 1_050 - roundTripMillis, now());
+
+        assertThat(congestion.roundTripMillis()).isEqualTo(roundTripMillis);
     }
 
     @Test
@@ -221,6 +239,11 @@ final class HubConnectionTest implements Connection {
 
     @Override
     public void close() {}
+
+    @Override
+    public long messageArrivedAt() {
+        return time - knownUnreadMillis;
+    }
 
     @Override
     public long heardAt() {

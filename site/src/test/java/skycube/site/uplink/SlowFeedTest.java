@@ -76,9 +76,10 @@ final class SlowFeedTest {
     }
 
     private void report(SortedMap<Long, List<ViewDemand>> demands) {
+        var codec = new SlowCodec(
+                report -> time += millisPerReport + SizeEstimator.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND);
         var scheduler = new FrameScheduler(
-                FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
-                now());
+                FeedParts.of(new FloodedCube(), codec, Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time), now());
         scheduler.demand(demands, now());
 
         for (long frame = 0, boldestBytes = 150_000; time < 50_000; time += 40) {
@@ -147,30 +148,6 @@ final class SlowFeedTest {
                                     0,
                                     1));
             return new TreeMap<>(Map.of(0L, keys));
-        }
-    }
-
-    private final class SlowCodec implements FrameCodec {
-        @Override
-        public Encoder encoder() {
-            Encoder real = STANDARD.encoder();
-            return new Encoder() {
-                @Override
-                public int add(Report report) {
-                    time += millisPerReport + SizeEstimator.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND;
-                    return real.add(report);
-                }
-
-                @Override
-                public byte[] finish() {
-                    return real.finish();
-                }
-            };
-        }
-
-        @Override
-        public Decoder decoder() {
-            return STANDARD.decoder();
         }
     }
 }

@@ -93,7 +93,8 @@ final class AnswerCoverageList {
                 DEGRADATIONS.get(bit(Degradation.TIME, site.degradedBy().contains(Degradation.TIME))),
                 site.complete() ? sitesWithLoss.contains(site.site()) : site.dataLoss(),
                 site.silentProducers(),
-                site.keptFrom());
+                site.keptFrom(),
+                site.degradedBy());
     }
 
     private static int bit(Degradation kind, boolean isSet) {

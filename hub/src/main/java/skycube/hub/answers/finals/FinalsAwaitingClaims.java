@@ -1,12 +1,13 @@
 package skycube.hub.answers.finals;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import skycube.cube.Now;
@@ -35,7 +36,7 @@ final class FinalsAwaitingClaims {
 
     private final Map<Need, Map<PendingAnswer, Offer>> byNeed = new LinkedHashMap<>();
     /** The arrivals that are not yet overdue, the oldest first. */
-    private final Deque<Arrival> arrivals = new ArrayDeque<>();
+    private final Queue<Arrival> arrivals = new PriorityQueue<>(Comparator.comparingLong(Arrival::at));
 
     private final Set<PendingAnswer> overdue = new HashSet<>();
 
@@ -44,14 +45,10 @@ final class FinalsAwaitingClaims {
         return overdue.contains(pending);
     }
 
-    /** A window's first readers have already waited for the sites, so for them it is overdue at once. */
+    /** A window's first readers have already waited for the sites, and that time counts towards being overdue. */
     void add(Need need, Offer offer, Now now) {
         if (byNeed.computeIfAbsent(need, _ -> new LinkedHashMap<>()).put(offer.pending, offer) == null) {
-            if (offer.pending.answer().awaitsWaking()) {
-                arrivals.addFirst(new Arrival(offer.pending, need, Now.LONG_AGO));
-            } else {
-                arrivals.add(new Arrival(offer.pending, need, now.elapsed()));
-            }
+            arrivals.add(new Arrival(offer.pending, need, offer.pending.answer().awaitedSince(now)));
         }
     }
 

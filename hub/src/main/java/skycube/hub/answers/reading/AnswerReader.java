@@ -2,6 +2,9 @@ package skycube.hub.answers.reading;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -18,6 +21,9 @@ import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.answers.windows.WatchedPlans;
+import skycube.hub.ledger.SyncedWindows;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowSnapshot;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
@@ -32,6 +38,7 @@ public final class AnswerReader {
     private final LinkState links;
     private final AnswerClock clock;
     private final WatchedPlans watched;
+    private final SyncedWindows ledger;
 
     public AnswerReader(
             SharedPlans sharedPlans,
@@ -39,7 +46,9 @@ public final class AnswerReader {
             WindowExpiry expiry,
             LinkState links,
             AnswerClock clock,
-            WatchedPlans watched) {
+            WatchedPlans watched,
+            SyncedWindows ledger) {
+        this.ledger = ledger;
         this.watched = watched;
         this.clock = clock;
         this.sharedPlans = sharedPlans;
@@ -86,6 +95,33 @@ public final class AnswerReader {
                 .query(definition)
                 .filter(query -> query.hasParked(definition.windows().window(start)))
                 .isPresent();
+    }
+
+    /** The positions of the sites that have reported records in those windows, which need not have begun. */
+    public Map<String, Long> sitesWithRecordsIn(QueryDefinition definition, List<Span> windows) {
+        var positions = new HashMap<String, Long>();
+        sharedPlans
+                .query(definition)
+                .map(LiveQueryState::sharedPlan)
+                .ifPresent(plan -> windows.stream()
+                        .flatMap(window -> plan
+                                .panes()
+                                .map(panes -> panes.idsIn(window))
+                                .orElseGet(() -> List.of(new WindowId(plan.view(window), window)))
+                                .stream())
+                        .distinct()
+                        .forEach(id -> {
+                            WindowSnapshot snapshot = ledger.snapshotOf(id);
+                            plan.sitesIn(id.window()).stream()
+                                    .filter(site -> snapshot.siteTotals(site.name()) != null)
+                                    .flatMap(site -> snapshot
+                                            .contribution(
+                                                    site.placeAt(id.window().start()))
+                                            .stream())
+                                    .filter(part -> part.records() > 0)
+                                    .forEach(part -> positions.merge(part.site(), part.through(), Math::max));
+                        }));
+        return positions;
     }
 
     /** Any thread may call it. */

@@ -85,6 +85,10 @@ record Archive(
         return hasChanged ? new Archive(series, id, length, blocks, false, summary, left) : this;
     }
 
+    Archive withoutHeadings() {
+        return new Archive(series, id, length, blocks, false, summary, Collections.emptyNavigableMap());
+    }
+
     byte[] keyOf(int block) {
         return series.key().oneByte('A').fixed(id).fixed(block).toArray();
     }

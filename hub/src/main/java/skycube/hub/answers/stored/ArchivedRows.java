@@ -63,14 +63,15 @@ public final class ArchivedRows {
         if (passing.length == 0) {
             return;
         }
-        long[] starts = block.column(Archive.START_COLUMN).numbers();
+        int needed = passing[passing.length - 1] + 1;
+        long[] starts = block.column(Archive.START_COLUMN, needed).numbers();
         int[] places = placesIn(block, starts);
         for (int row : passing) {
             windows.computeIfAbsent(starts[row], _ -> new LongArrayList())
                     .add((long) places[row] << Integer.SIZE | ((long) blocks.size() * ColumnBlock.MAX_ROWS + row));
         }
         for (int column = 0; column < outputs.length; column++) {
-            for (Object value : decoded(block, outputs, column).dictionary()) {
+            for (Object value : decoded(block, outputs, column, needed).dictionary()) {
                 memoryBytes += ArchiveBuilder.bytesOf(value);
             }
         }
@@ -78,9 +79,9 @@ public final class ArchivedRows {
         blocks.add(outputs);
     }
 
-    private static ValueColumn decoded(ColumnBlock block, ValueColumn[] outputs, int column) {
+    private static ValueColumn decoded(ColumnBlock block, ValueColumn[] outputs, int column, int rows) {
         if (outputs[column] == null) {
-            outputs[column] = block.column(Archive.FIRST_OUTPUT + column);
+            outputs[column] = block.column(Archive.FIRST_OUTPUT + column, rows);
         }
         return outputs[column];
     }
@@ -88,17 +89,15 @@ public final class ArchivedRows {
     /** The rows are sorted by key, so the filter is asked only where one of the columns that it has read changes. */
     private static int[] rowsThatPass(KeyFilter filter, ColumnBlock block, ValueColumn[] outputs) {
         var passing = new IntArrayList();
-        boolean passes = false;
-        for (int row = 0; row < block.rows(); row++) {
-            boolean isSame = row > 0;
-            for (int column = 0; column < outputs.length && isSame; column++) {
-                isSame = outputs[column] == null || outputs[column].repeatsAt(row);
+        for (int row = 0; row < block.rows(); ) {
+            int first = row;
+            boolean passes = filter.passes(
+                    column -> decoded(block, outputs, column, block.rows()).get(first));
+            int end = block.rows();
+            for (ValueColumn read : outputs) {
+                end = read == null ? end : read.endOfRun(first, end);
             }
-            int tested = row;
-            passes = isSame
-                    ? passes
-                    : filter.passes(column -> decoded(block, outputs, column).get(tested));
-            if (passes) {
+            for (row = passes ? first : end; row < end; row++) {
                 passing.add(row);
             }
         }
@@ -107,7 +106,7 @@ public final class ArchivedRows {
 
     /** The windows end in one hour, so they differ in their starts' slices within an hour. */
     private static int[] placesIn(ColumnBlock block, long[] starts) {
-        long[] steps = block.column(Archive.PLACE_COLUMN).numbers();
+        long[] steps = block.column(Archive.PLACE_COLUMN, starts.length).numbers();
         int[] last = new int[SLICES_IN_AN_HOUR];
         int[] places = new int[steps.length];
         for (int row = 0; row < steps.length; row++) {

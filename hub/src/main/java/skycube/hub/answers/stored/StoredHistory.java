@@ -190,7 +190,7 @@ public record StoredHistory(
 
         Archived(Archive stored, LongList starts, KeyFilter filter) {
             archive =
-                    stored.without(_ -> true); // A question holds thousands of these, and needs none of their headings.
+                    stored.withoutHeadings(); // A question holds thousands of these, and needs none of their headings.
             this.starts = starts;
             this.filter = filter;
             isWhole = stored.isWhole() && starts.size() == stored.headings().size();

@@ -94,8 +94,13 @@ public final class OpenAnswer {
     }
 
     /** Whether first readers wait, and the only answer lacks some site's reply to them. */
-    public boolean awaitsWaking() {
+    boolean awaitsWaking() {
         return state instanceof Delayed delayed && delayed.delay.awaitsWaking();
+    }
+
+    /** The elapsed time at which such first readers began to wait. Without them it is the present. */
+    public long awaitedSince(Now now) {
+        return awaitsWaking() ? pending.sharedPlan().watch().wokeAt() : now.elapsed();
     }
 
     public boolean isKeptBack() {

@@ -85,7 +85,7 @@ public final class PaneCache {
                         .sum();
     }
 
-    private List<WindowId> idsIn(Span window) {
+    public List<WindowId> idsIn(Span window) {
         return new WindowSeries(paneMillis, paneMillis, window.start())
                 .begunBy(window.end() - 1)
                 .map(pane -> new WindowId(view, pane))

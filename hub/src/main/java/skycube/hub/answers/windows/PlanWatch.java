@@ -61,6 +61,10 @@ public final class PlanWatch {
         return isWatched;
     }
 
+    long wokeAt() {
+        return wokeAt;
+    }
+
     /** The elapsed time by which its first readers are answered, whatever the sites have sent. */
     long firstAnswerDueAt() {
         return wokeAt + FreshnessBudget.FIRST_READER_MILLIS;
