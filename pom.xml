@@ -5,7 +5,7 @@
 
   <groupId>skycube</groupId>
   <artifactId>skycube</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Wide-area streaming analytics with bounds that always hold.</description>
 

@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-hub</artifactId>
   <description>A hub: the catalog, the ledger of facts, asks, answers and the relay.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-lab</artifactId>
   <description>Traffic, shaped links, the simulator, the audit, benchmarks and losing designs.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-outer</artifactId>
   <description>Cuts DuckDB's SQL into parts that sites total, and runs the outer SQL over their answers.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-postgres</artifactId>
   <description>The server's side of PostgreSQL's protocol, read-only.</description>

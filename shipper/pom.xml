@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-shipper</artifactId>
   <description>The shipper: follows log files, and gets each line to a site exactly once.</description>

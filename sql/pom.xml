@@ -6,7 +6,7 @@
   <parent>
     <groupId>skycube</groupId>
     <artifactId>skycube</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>skycube-sql</artifactId>
   <description>SQL text to plans, and plans over bounded totals to rows.</description>

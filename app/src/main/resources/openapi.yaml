@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Skycube
-  version: 0.4.0
+  version: 0.5.0
   description: |
     The HTTP interface of hubs and site nodes. Each operation's tags say which of the two serves it. Times are
     milliseconds since the epoch. docs/api.md explains it, and docs/promises.md says what answers guarantee. Later

@@ -11,11 +11,11 @@ public record FormatVersions(int oldest, int newest) {
     public static final FormatVersions LINK = new FormatVersions(19, 19);
 
     /** A node's folder. Any change to what nodes store raises it, since an older release would take new files for damage. */
-    public static final FormatVersions FOLDER = new FormatVersions(4, 10);
+    public static final FormatVersions FOLDER = new FormatVersions(4, 11);
 
     /**
-     * The formats that this release can write: its own, and that of the release to which its nodes can be rolled back. What a format
-     * adds is a {@link Feature}.
+     * The formats that this release can write: its own, and those of the release to which its nodes can be rolled back. That one writes
+     * format 9 until it is confirmed. What a format adds is a {@link Feature}.
      */
     public static final FormatVersions WRITTEN = new FormatVersions(9, FOLDER.newest());
 
