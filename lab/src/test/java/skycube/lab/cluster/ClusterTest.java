@@ -41,7 +41,7 @@ import skycube.testing.UsesProcesses;
  * Real processes under load, judged by the audit. How fast answers came is not judged, since the machine may be busy.
  */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 8, hasDeadlines = true)
 class ClusterTest {
     private static final int WINDOW_SECONDS = 10;
     private static final long WINDOW_MILLIS = 1000 * WINDOW_SECONDS;

@@ -25,7 +25,7 @@ import skycube.testing.Ports;
 import skycube.testing.UsesProcesses;
 
 /** Each real node of a site has a link of its own to the hubs. A cut link accepts connections and carries nothing. */
-@UsesProcesses
+@UsesProcesses(hasDeadlines = true)
 class CutOffLeaderTest {
     private static final List<String> NODES = List.of("s0-1", "s0-2", "s0-3");
     private static final Duration PROMISE = Duration.ofSeconds(15);

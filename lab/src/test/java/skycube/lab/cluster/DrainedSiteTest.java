@@ -18,7 +18,7 @@ import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
 import skycube.testing.UsesProcesses;
 
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class DrainedSiteTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);

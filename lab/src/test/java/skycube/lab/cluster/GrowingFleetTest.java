@@ -30,7 +30,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes follow docs/schema.md, and add and retire a site while the hubs run. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(hasDeadlines = true)
 class GrowingFleetTest {
     private static final String GROWN = """
             {"measures": ["bytes", "latency_us", "origin_us"], "dimensions": [

@@ -22,7 +22,7 @@ import skycube.testing.UsesProcesses;
 
 /** On real processes, a site is down for longer than records are kept. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 8, hasDeadlines = true)
 class MissingSiteTest {
     private static final String SQL = "SELECT domain, sum(bytes) AS total,"
             + " percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us) AS median"

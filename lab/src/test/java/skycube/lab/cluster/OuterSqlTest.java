@@ -36,7 +36,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes under load answer SQL beyond the sites' dialect. The oracle is DuckDB over the records that the sites export. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 8)
 class OuterSqlTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final long WINDOW = 5_000;

@@ -29,7 +29,7 @@ import skycube.testing.UsesProcesses;
 
 /** The real psql asks real processes for charts and log lines, and then again while a site is down. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 8)
 class PsqlTest {
     private static final String RECORD =
             "{\"ts\":%d,\"domain\":\"a.example\",\"path\":\"/%s/%d\",\"status\":%d,\"bytes\":%d,\"latency_us\":1}\n";

@@ -32,7 +32,7 @@ import skycube.testing.UsesProcesses;
  * answer is held against DuckDB over the records that it covers. {@code -Dseed=N} draws other queries.
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 8)
 class RandomSqlUnderFaultsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final long WINDOW = 10_000;

@@ -22,7 +22,7 @@ import skycube.testing.Slow;
 import skycube.testing.UsesProcesses;
 
 /** The runbook's steps for a lost quorum, on real processes. */
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 @Slow
 class RefoundedClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -20,7 +20,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes follow "Changing a site's region" in docs/operations.md. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(hasDeadlines = true)
 class RegionChangeTest {
     private static final String SQL =
             "SELECT region, count(*) AS n, count(*) FILTER (WHERE region = 'europe') AS in_europe"

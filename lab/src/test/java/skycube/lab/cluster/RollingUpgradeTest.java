@@ -32,7 +32,7 @@ import skycube.testing.UsesProcesses;
 import skycube.wire.FormatVersions;
 
 /** Follows docs/upgrades.md under load, from the real build of the last release. */
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class RollingUpgradeTest {
     private static final long FOREVER = Long.MAX_VALUE / 2;

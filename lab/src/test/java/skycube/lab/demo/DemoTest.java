@@ -22,7 +22,7 @@ import skycube.lab.cluster.NodeLaunchSettings;
 import skycube.testing.UsesProcesses;
 
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 class DemoTest {
     private static final Pattern CONSOLE = Pattern.compile("(http://[^/]+)/#token=(.+)&demo=(.+)");
 

@@ -22,7 +22,7 @@ import skycube.lab.cluster.TopologyBuilder;
 import skycube.testing.UsesProcesses;
 
 /** On real nodes, a producer takes a lease and is never heard of again. */
-@UsesProcesses
+@UsesProcesses(hasDeadlines = true)
 class SilentProducerTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final long WAIT_MILLIS = 25_000;

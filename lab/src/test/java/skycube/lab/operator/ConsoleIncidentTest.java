@@ -31,7 +31,7 @@ import skycube.testing.UsesProcesses;
  */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 class ConsoleIncidentTest {
     private static final int FLOOD_RECORDS = 20_000;
 

@@ -12,7 +12,7 @@ import skycube.lab.cluster.NodeProcess;
 import skycube.testing.UsesProcesses;
 
 @Timeout(400)
-@UsesProcesses
+@UsesProcesses(nodes = 8)
 class ConsoleRestartTest {
     @Test
     void overHttpsItSaysThatItsHubHangsAndGoesOnByItselfAfterTheRestart(

@@ -19,7 +19,7 @@ import skycube.testing.UsesProcesses;
 /** All that an operator touches, used by real clients on one running cluster, which is too slow to start for each. */
 @Timeout(300)
 @TestClassOrder(ClassOrderer.OrderAnnotation.class)
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 class OperatorTest {
     private static Stage stage;
 

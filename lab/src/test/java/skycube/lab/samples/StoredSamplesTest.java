@@ -28,7 +28,7 @@ import skycube.testing.UsesProcesses;
  */
 @Execution(CONCURRENT)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
-@UsesProcesses
+@UsesProcesses(nodes = 11)
 class StoredSamplesTest {
     static List<Path> samples() throws IOException {
         return FileOperations.list(SampleCluster.SAMPLES);

@@ -19,7 +19,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes come back with less than they had. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class BadDiskTest {
     private static final String OPEN_LOG = "log_inprogress_.*";
     private static final String RECORDS = ".*\\.records";

@@ -12,7 +12,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes are killed, paused and cut off, while their disks stay as they were. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class CrashTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -12,7 +12,7 @@ import skycube.testing.UsesProcesses;
 
 /** What three real nodes must agree on before records expire. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class ExpiryTest {
     @TempDir
     Path folder;

@@ -17,7 +17,7 @@ import skycube.testing.UsesProcesses;
 
 /** The disks of real processes fill up under load. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class FullDiskTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

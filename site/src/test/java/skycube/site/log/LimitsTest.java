@@ -32,7 +32,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class LimitsTest {
     private static final byte[] STATUS_REQUEST = new StatusRequest("n1", 0, AppliedLogEnd.NONE).encode();
 

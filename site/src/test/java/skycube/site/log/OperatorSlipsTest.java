@@ -14,7 +14,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes are started with a wrong address, or on a folder that was restored carelessly. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class OperatorSlipsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -15,7 +15,7 @@ import skycube.testing.UsesProcesses;
 
 /** All three machines lose power, and one does not come back. Each remedy does what the waiting nodes say of it. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class PowerCutTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -23,7 +23,7 @@ import skycube.testing.UsesProcesses;
  * -Dskycube.faults.rounds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class RandomDiskFaultsTest {
     /** The file of the term, the Raft log, its folder, the records, and the checkpoint. */
     private static final List<String> SYNCED = List.of("raft-meta", "log_", "current", ".records", "checkpoint");

@@ -21,7 +21,7 @@ import skycube.testing.UsesProcesses;
  * search, set {@code -Dskycube.faults.seeds} and {@code -Dskycube.faults.rounds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class RandomFaultsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

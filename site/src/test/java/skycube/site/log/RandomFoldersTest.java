@@ -22,7 +22,7 @@ import skycube.testing.UsesProcesses;
  * seed draws the order of the slips, the nodes and the faults. For a longer search, set {@code -Dskycube.faults.seeds}.
  */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class RandomFoldersTest {
     private static final String EARLIER_LOG = "earlier-log";
 

@@ -13,7 +13,7 @@ import skycube.testing.UsesProcesses;
 
 /** The disks of real processes hang, crawl or fail for a moment. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9, hasDeadlines = true)
 class StalledDiskTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

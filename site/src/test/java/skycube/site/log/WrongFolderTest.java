@@ -16,7 +16,7 @@ import skycube.testing.UsesProcesses;
 
 /** Real processes start on folders and hints that are out of date, of another fork, or of another log. */
 @Execution(ExecutionMode.CONCURRENT)
-@UsesProcesses
+@UsesProcesses(nodes = 9)
 class WrongFolderTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

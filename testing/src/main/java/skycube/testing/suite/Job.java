@@ -7,7 +7,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
- * The test classes that one JVM runs. They are of one module, and either all or none of them are simulations.
+ * The test classes that one JVM runs. They are of one module and need the same cores, and either all or none of them are simulations.
  *
  * @param seconds how long they are expected to take
  */
@@ -15,14 +15,14 @@ record Job(List<TestClass> classes, double seconds) {
     /** Long enough to pay for warming up a JVM, and short enough that the last job keeps nobody waiting. */
     static final double SECONDS = 60;
 
-    private record Kind(String module, boolean usesProcesses, boolean isSimulation) {}
+    private record Kind(String module, int processCores, boolean isSimulation) {}
 
     /** Each class is in one job. The longest jobs come first. */
     static List<Job> pack(List<TestClass> classes, ToDoubleFunction<TestClass> seconds) {
         return classes.stream()
                 .sorted(Comparator.comparingDouble(seconds).reversed())
                 .collect(Collectors.groupingBy(
-                        each -> new Kind(each.module(), each.usesProcesses(), each.isSimulation())))
+                        each -> new Kind(each.module(), each.processCores(), each.isSimulation())))
                 .values()
                 .stream()
                 .flatMap(alike -> fill(alike, seconds).stream())
@@ -51,6 +51,15 @@ record Job(List<TestClass> classes, double seconds) {
 
     String module() {
         return classes.getFirst().module();
+    }
+
+    /** What it reserves while it runs. A JVM alone needs one core for its tests, and one to compile and collect. */
+    int cores() {
+        return Math.max(2, classes.getFirst().processCores());
+    }
+
+    boolean usesProcesses() {
+        return classes.getFirst().usesProcesses();
     }
 
     boolean isSimulation() {

@@ -23,14 +23,13 @@ public final class SuiteRunner {
     private static final Path RECORDED_TIMES = Path.of("testing/class-seconds.tsv");
     private static final Path OUTPUT = Path.of("target/tests").toAbsolutePath();
     private static final long MOST_MINUTES_OF_JOB = 45;
+    private static final long MILLIS_BETWEEN_STARTS = 1_000;
     private static final int LINES_OF_FAILURE = 40;
 
-    private final CoreAllocation cores;
     private final boolean isQuick;
     private final long beganAt = System.nanoTime();
 
-    private SuiteRunner(CoreAllocation cores, boolean isQuick) {
-        this.cores = cores;
+    private SuiteRunner(boolean isQuick) {
         this.isQuick = isQuick;
     }
 
@@ -45,8 +44,8 @@ public final class SuiteRunner {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
 
-        List<TestResult> results = new SuiteRunner(CoreAllocation.ofThisProcess(memoryBytes), isQuick)
-                .run(Job.pack(classes, RecordedTimes.read(RECORDED_TIMES)::secondsOf));
+        List<TestResult> results = new SuiteRunner(isQuick)
+                .run(new JobQueue(Job.pack(classes, RecordedTimes.read(RECORDED_TIMES)::secondsOf), memoryBytes));
 
         if (records) {
             RecordedTimes.write(results, RECORDED_TIMES);
@@ -54,17 +53,27 @@ public final class SuiteRunner {
         System.exit(report(results) ? 0 : 1);
     }
 
-    private List<TestResult> run(List<Job> jobs) throws IOException, InterruptedException, ExecutionException {
+    /** One job begins at a time, and the next is judged by what the cores have done since. */
+    private List<TestResult> run(JobQueue queue) throws IOException, InterruptedException, ExecutionException {
         Files.createDirectories(OUTPUT);
-        var results = new ArrayList<TestResult>();
-        try (ExecutorService simulations = Executors.newFixedThreadPool(cores.jobsAtOnce(true));
-                ExecutorService others = Executors.newFixedThreadPool(cores.jobsAtOnce(false))) {
-            List<Future<List<TestResult>>> started = jobs.stream()
-                    .map(job -> (job.isSimulation() ? simulations : others).submit(() -> run(job)))
-                    .toList();
-            for (Future<List<TestResult>> job : started) {
-                results.addAll(job.get());
+        var started = new ArrayList<Future<List<TestResult>>>();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            while (!queue.isEmpty()) {
+                CpuUse before = CpuUse.soFar();
+                Thread.sleep(MILLIS_BETWEEN_STARTS);
+                queue.begin(CpuUse.soFar().since(before))
+                        .ifPresent(job -> started.add(threads.submit(() -> {
+                            try {
+                                return run(job);
+                            } finally {
+                                queue.onEnded(job);
+                            }
+                        })));
             }
+        }
+        var results = new ArrayList<TestResult>();
+        for (Future<List<TestResult>> job : started) {
+            results.addAll(job.get());
         }
         return results;
     }
@@ -72,6 +81,7 @@ public final class SuiteRunner {
     private List<TestResult> run(Job job) throws IOException, InterruptedException {
         Path log = OUTPUT.resolve(job.name() + ".log");
         Path resultFile = Files.writeString(OUTPUT.resolve(job.name() + ".tsv"), "");
+        CpuUse before = CpuUse.soFar();
         Process jvm = new ProcessBuilder(commandOf(job, resultFile))
                 .directory(Path.of(job.module()).toFile())
                 .redirectErrorStream(true)
@@ -88,7 +98,7 @@ public final class SuiteRunner {
             results.add(new TestResult(
                     Outcome.FAILED, 0, job.name(), "its JVM ended early, with exit code " + jvm.exitValue()));
         }
-        printProgress(job, results, log);
+        printProgress(job, results, log, CpuUse.soFar().since(before));
         return results;
     }
 
@@ -99,7 +109,7 @@ public final class SuiteRunner {
                 Path.of(job.module(), "target/classes").toAbsolutePath().toString(),
                 Files.readString(Path.of(job.module(), "target/test-classpath")),
                 System.getProperty("java.class.path"));
-        var command = new ArrayList<>(cores.prefixOf(job));
+        var command = new ArrayList<String>(job.isSimulation() ? List.of("nice", "-n", "19") : List.of());
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin/java").toString(),
                 "@../testing/jvm-options",
@@ -112,7 +122,8 @@ public final class SuiteRunner {
         return command;
     }
 
-    private synchronized void printProgress(Job job, List<TestResult> results, Path log) throws IOException {
+    private synchronized void printProgress(Job job, List<TestResult> results, Path log, CpuUse meanwhile)
+            throws IOException {
         System.out.printf(
                 "%4d s  %s%s: %d tests, %d failed%n",
                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganAt),
@@ -126,7 +137,7 @@ public final class SuiteRunner {
             List<String> lines = new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
                     .lines()
                     .toList();
-            System.out.println("From " + log + ":");
+            System.out.println("While it ran, " + meanwhile + ". From " + log + ":");
             for (int line = 0, left = 0; line < lines.size(); line++, left--) {
                 if (lines.get(line).startsWith(JobMain.FAILURE_MARK) || line == Math.max(0, lines.size() - 5)) {
                     left = LINES_OF_FAILURE;

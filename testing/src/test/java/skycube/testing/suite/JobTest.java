@@ -7,12 +7,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class JobTest {
-    private static final TestClass LONG = new TestClass("lab", "skycube.lab.sim.LongTest", false);
-    private static final TestClass SHORT = new TestClass("lab", "skycube.lab.sim.ShortTest", false);
-    private static final TestClass SHORTEST = new TestClass("lab", "skycube.lab.sim.ShortestTest", false);
-    private static final TestClass AUDIT = new TestClass("lab", "skycube.lab.audit.AuditTest", false);
-    private static final TestClass CLUSTER = new TestClass("lab", "skycube.lab.cluster.ClusterTest", true);
-    private static final TestClass OF_HUB = new TestClass("hub", "skycube.hub.HubTest", false);
+    private static final TestClass LONG = new TestClass("lab", "skycube.lab.sim.LongTest", 0);
+    private static final TestClass SHORT = new TestClass("lab", "skycube.lab.sim.ShortTest", 0);
+    private static final TestClass SHORTEST = new TestClass("lab", "skycube.lab.sim.ShortestTest", 0);
+    private static final TestClass AUDIT = new TestClass("lab", "skycube.lab.audit.AuditTest", 0);
+    private static final TestClass CLUSTER = new TestClass("lab", "skycube.lab.cluster.ClusterTest", 4);
+    private static final TestClass OF_HUB = new TestClass("hub", "skycube.hub.HubTest", 0);
     private static final Map<TestClass, Double> SECONDS =
             Map.of(LONG, 100.0, SHORT, 7.0, SHORTEST, 1.0, AUDIT, 5.0, CLUSTER, 20.0, OF_HUB, 3.0);
 
@@ -27,10 +27,14 @@ class JobTest {
     }
 
     @Test
-    void simulationsYieldToClustersAndKeepAQuarterOfTheCores() {
-        var cores = new CoreAllocation(List.of(4, 5, 6, 7, 8, 9, 10, 11), 64L << 30);
-
-        assertThat(cores.prefixOf(new Job(List.of(CLUSTER), 1))).containsExactly("taskset", "-c", "4,5,6,7,8,9");
-        assertThat(cores.prefixOf(new Job(List.of(LONG), 1))).containsExactly("nice", "-n", "19");
+    void aClassReservesCoresByItsNodesAndTwiceAsManyForDeadlines() {
+        assertThat(TestClass.processCoresOf("/** Not @UsesProcesses. */\nclass A {}"))
+                .isZero();
+        assertThat(TestClass.processCoresOf("@UsesProcesses\nclass A {}")).isEqualTo(4);
+        assertThat(TestClass.processCoresOf("@UsesProcesses(nodes = 11)\n")).isEqualTo(9);
+        assertThat(TestClass.processCoresOf("@UsesProcesses(hasDeadlines = true)\n"))
+                .isEqualTo(8);
+        assertThat(TestClass.processCoresOf("@UsesProcesses(nodes = 8, hasDeadlines = true)\n"))
+                .isEqualTo(12);
     }
 }
