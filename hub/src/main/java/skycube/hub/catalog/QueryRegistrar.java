@@ -199,16 +199,15 @@ public final class QueryRegistrar {
     }
 
     /**
-     * A query's time is not counted twice if its new windows begin where its present one ends. A rule does not wait for that, since its
+     * A query's time is not counted twice if its new windows begin where one of its old ones would. A rule does not wait for that, since its
      * present window may last a day.
      */
     private QueryDefinition draftReplacement(QueryRequest request, QueryHistory history) {
         QueryDefinition latest = history.entries().getLast();
         long time = Math.max(writer.time(), history.from());
-        long earliest = request.alert().isPresent()
-                ? time
-                : history.definitionAt(time).windows().startingFrom(time).first();
-        long from = Math.ceilDiv(earliest, request.slideMillis()) * request.slideMillis();
+        long from = request.alert().isPresent()
+                ? Math.ceilDiv(time, request.slideMillis()) * request.slideMillis()
+                : history.nextSharedStart(time, request.slideMillis());
         boolean isEdit = !isSame(latest, draft(request));
         return draft(
                 request,

@@ -1,9 +1,12 @@
 package skycube.hub.model;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import skycube.cube.WindowSeries;
 import skycube.wire.QueryDefinition;
 import skycube.wire.Replacement;
 import skycube.wire.Replacement.Stage;
@@ -67,6 +70,30 @@ public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod>
                                 <= time)
                 .findFirst()
                 .orElseGet(periods::getFirst);
+    }
+
+    /**
+     * The first time from that one on at which windows of that slide can take over, so that tumbling ones neither overlap nor leave a gap. A
+     * definition that has yet to begin counts, and so does the latest that is only proposed.
+     */
+    public long nextSharedStart(long time, long slide) {
+        long start = Math.ceilDiv(time, slide) * slide;
+        while (slideThatMisses(start).orElse(null) instanceof Long other) {
+            long shared = other
+                    / BigInteger.valueOf(other).gcd(BigInteger.valueOf(slide)).longValue()
+                    * slide;
+            start = Math.ceilDiv(start, shared) * shared;
+        }
+        return start;
+    }
+
+    /** The slide of a definition that may have the windows before that time, and would begin none at it. */
+    private Optional<Long> slideThatMisses(long start) {
+        return Stream.concat(Stream.of(definitionAt(start - 1)), proposals().reduce((_, later) -> later).stream())
+                .map(QueryDefinition::windows)
+                .filter(windows -> windows.first() < start && start % windows.slide() != 0)
+                .map(WindowSeries::slide)
+                .findFirst();
     }
 
     public Stream<QueryDefinition> proposals() {

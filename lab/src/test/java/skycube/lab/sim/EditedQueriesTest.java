@@ -66,6 +66,25 @@ class EditedQueriesTest implements AlertingHub.Witness {
 
     @Test
     @Slow
+    void windowsOfANewLengthNeitherOverlapTheOldOnesNorLeaveAGap() throws InterruptedException {
+        put(TwoHubs.COUNT, 10);
+        hubs.runUntil(31);
+        put(TwoHubs.COUNT, 15);
+        hubs.runUntil(61);
+        put(TwoHubs.COUNT, 25);
+        put(TwoHubs.COUNT, 20);
+        hubs.runUntil(150);
+
+        var west = new SimulatedSqlClient(hubs.world(), WEST);
+        var span = new Span(at(20), at(140));
+        assertThat(west.askOnce("SELECT sum(n)::BIGINT FROM answers.q", span)
+                        .rows()
+                        .page(0, 1))
+                .isEqualTo(west.askOnce(TwoHubs.COUNT, span).rows().page(0, 1));
+    }
+
+    @Test
+    @Slow
     void aStreamOfOuterSqlGoesOnAndARevisionOfAnEarlierDefinitionStillServes() throws InterruptedException {
         put(
                 "SELECT domain, count(*) / (SELECT count(*) FROM requests WHERE status = 200) AS share FROM requests GROUP BY domain",
