@@ -90,6 +90,42 @@ class CommandLineTest {
     }
 
     @Test
+    void aNamedTopologyBeatsTheVariablesOfAnotherCluster() throws Exception {
+        var tokens = new CopyOnWriteArrayList<String>();
+        HttpServer staging = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        staging.createContext("/", exchange -> {
+            tokens.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(204, -1);
+        });
+        write("secrets/operator.token", "staging");
+        write("staging.yaml", """
+                secrets: secrets
+                https: false
+                hubs: [{name: east, http: "127.0.0.1:%d", link: "127.0.0.1:1"}]
+                sites:
+                  - {name: fra, region: europe, home: east, nodes: [
+                      {name: fra-1, http: "127.0.0.1:2", log: "127.0.0.1:3"},
+                      {name: fra-2, http: "127.0.0.1:4", log: "127.0.0.1:5"},
+                      {name: fra-3, http: "127.0.0.1:6", log: "127.0.0.1:7"}]}
+                """.formatted(staging.getAddress().getPort()));
+        staging.start();
+        try {
+            Ran ran = run("bin/skycube query rm billing --topology staging.yaml");
+
+            assertThat(requests).isEmpty();
+            assertThat(tokens).as(ran.err()).containsExactly("Bearer staging");
+        } finally {
+            staging.stop(0);
+        }
+    }
+
+    @Test
+    void aHubsNameIsRefusedBesideUrls() throws Exception {
+        assertThat(run("bin/skycube status --hub west").err()).contains("--hub names a hub of the topology");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
     void anArgumentInAnotherEncodingIsRefused() throws Exception {
         Ran ran = run("bin/skycube sql $'caf\\xe9'");
 

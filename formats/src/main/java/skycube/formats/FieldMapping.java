@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -55,7 +56,29 @@ record FieldMapping(List<Column> columns, RequestCondition condition) {
             append(value == null ? column.otherwise : value, json);
         }
         byte[] record = json.append('}').toString().getBytes(UTF_8);
-        return condition.holdsFor(line) ? new ParsedLine.Request(record) : new ParsedLine.NoRequest(record);
+        return condition.holdsFor(line)
+                ? new ParsedLine.Request(record)
+                : new ParsedLine.NoRequest(record, condition.isUsers());
+    }
+
+    /** See {@link LineFormat#withDefaults}. */
+    FieldMapping withDefaults(byte[] object) {
+        var names = new HashSet<>(fields());
+        columns.forEach(column -> names.add(column.name));
+        var changed = new ArrayList<>(columns);
+        new JsonLayout(names).split(object, fields -> {
+            changed.replaceAll(column -> withDefault(column, fields));
+            return new ParsedLine.NoRequest();
+        });
+        return new FieldMapping(changed, condition);
+    }
+
+    private static Column withDefault(Column column, LineLayout.Fields object) {
+        Object value = valueOf(column, object);
+        if (value == null && object.get(column.name) instanceof String text && !LogValueParser.isMissing(text)) {
+            value = text;
+        }
+        return value == null ? column : new Column(column.name, column.sources, value, false);
     }
 
     private long expectedColumns() {

@@ -96,7 +96,7 @@ final class FormatFile {
                         .map(setting -> column(setting.getKey().substring(COLUMN.length()), setting.getValue()))
                         .toList(),
                 settings.get("only_if") instanceof String text
-                        ? RequestCondition.parse(text)
+                        ? RequestCondition.parse(text, usersSettings.contains("only_if"))
                         : RequestCondition.ALWAYS);
         LineLayout layout = layout(asWritten.fields());
         var mapping = new FieldMapping(
@@ -108,8 +108,14 @@ final class FormatFile {
             throw new FormatException("the layout has no field for only_if = " + settings.get("only_if"));
         }
         Optional<LinePattern> skip = Optional.ofNullable(settings.get("skip")).map(FormatFile::pattern);
-        var format =
-                new MappedFormat(settings.toString(), layout, usersSettings.contains("layout"), skip, mapping, delay());
+        var format = new MappedFormat(
+                settings.toString(),
+                layout,
+                usersSettings.contains("layout"),
+                skip,
+                usersSettings.contains("skip"),
+                mapping,
+                delay());
         return settings.get("envelope") instanceof String member ? new JsonWrappedFormat(member, format) : format;
     }
 

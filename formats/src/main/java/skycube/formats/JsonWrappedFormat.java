@@ -55,6 +55,11 @@ final class JsonWrappedFormat implements LineFormat {
     }
 
     @Override
+    public LineFormat withDefaults(byte[] object) {
+        return new JsonWrappedFormat(member, content.withDefaults(object));
+    }
+
+    @Override
     public Duration delay() {
         return content.delay();
     }

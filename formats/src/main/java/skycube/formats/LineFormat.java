@@ -75,6 +75,14 @@ public interface LineFormat {
         return this;
     }
 
+    /**
+     * A reader that shares this one's headers. A column for which a line has no value takes one from that JSON object: by the column's fields, or else
+     * by its own name.
+     */
+    default LineFormat withDefaults(byte[] object) {
+        return this;
+    }
+
     /** As {@link #fresh}, but it takes no line by the format's own names of columns. Its {@link #headers} say so. */
     default LineFormat withUnknownColumns() {
         return after(fresh().headers().stream()
@@ -181,7 +189,7 @@ public interface LineFormat {
     private String recordOf(byte[] line) {
         return switch (parse(line)) {
             case ParsedLine.Request(byte[] json) -> new String(json, ISO_8859_1);
-            case ParsedLine.NoRequest(byte[] json) -> new String(json, ISO_8859_1);
+            case ParsedLine.NoRequest(byte[] json, boolean _) -> new String(json, ISO_8859_1);
             case ParsedLine.Misfit _ -> "";
         };
     }

@@ -18,6 +18,7 @@ record MappedFormat(
         LineLayout layout,
         boolean hasUsersLayout,
         Optional<LinePattern> skip,
+        boolean hasUsersSkip,
         FieldMapping mapping,
         Duration delay)
         implements LineFormat {
@@ -48,7 +49,17 @@ record MappedFormat(
 
     @Override
     public LineFormat fresh() {
-        return new MappedFormat(description, layout.fresh(), hasUsersLayout, skip, mapping, delay);
+        return new MappedFormat(description, layout.fresh(), hasUsersLayout, skip, hasUsersSkip, mapping, delay);
+    }
+
+    @Override
+    public LineFormat withDefaults(byte[] object) {
+        try {
+            return new MappedFormat(
+                    description, layout, hasUsersLayout, skip, hasUsersSkip, mapping.withDefaults(object), delay);
+        } catch (BadValue e) {
+            return _ -> ParsedLine.Misfit.ofValue(String.valueOf(e.getMessage()));
+        }
     }
 
     @Override
@@ -56,7 +67,7 @@ record MappedFormat(
         try {
             if (skip.isPresent() && skip.get().matchesBeginningOf(line)) {
                 layout.onSkipped(line);
-                return new ParsedLine.NoRequest();
+                return new ParsedLine.NoRequest(new byte[0], hasUsersSkip);
             }
             return layout.split(line, mapping::apply);
         } catch (BadValue e) {

@@ -23,10 +23,11 @@ public sealed interface ParsedLine {
      * A blank line, a header, a server's message or a CDN's inner request. There is nothing in it to count or to keep.
      *
      * @param json the record of an inner request, and otherwise empty. It helps to recognise the line's file.
+     * @param isByUsersRule whether the user's own {@code only_if} or {@code skip} says so, which may have a slip
      */
-    record NoRequest(byte[] json) implements ParsedLine {
+    record NoRequest(byte[] json, boolean isByUsersRule) implements ParsedLine {
         public NoRequest() {
-            this(new byte[0]);
+            this(new byte[0], false);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The formats of CDNs count visitors' requests only, and give each value as the visitor sent it. */
 class CdnFormatsTest {
@@ -57,6 +58,13 @@ class CdnFormatsTest {
 
         assertThat(format.parse(lineOf("fastly", "\"fastly_is_edge\":false"))).isInstanceOf(ParsedLine.Request.class);
         assertThat(format.fields()).as("what is taken from OTLP's attributes").contains("fastly_is_edge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"true\"", "'true'", "“true”", "true, 1", "!= false", "not false"})
+    void aConditionInTheSyntaxOfAnotherLanguageIsRefused(String values) {
+        assertThatThrownBy(() -> FormatResolver.forRequest("like = fastly", "only_if = fastly_is_edge " + values))
+                .hasMessageContaining("bare words");
     }
 
     @Test

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.formats.FormatResolver;
 import skycube.formats.LineFormat;
 import skycube.formats.StockFormats;
@@ -49,6 +52,37 @@ class InnerRequestsTest extends ShippingFixture {
 
         assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
         assertThat(site.records()).hasSize(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"only_if = fastly_is_edge ture", "skip = .*fastly_is_edge"})
+    void theLinesThatASlipPassesOverCountOnceItIsMended(String slip) throws Exception {
+        format = fastlyWith(slip);
+        append(0, 10, true);
+        append(10, 15, false);
+        assertThat(ship()).singleElement().asString().contains("has passed over every line");
+
+        format = fastlyWith("only_if = fastly_is_edge true");
+
+        assertThat(ship()).isEmpty();
+        assertThat(site.records()).doesNotHaveDuplicates().hasSize(10);
+        assertThat(keptLines()).isEmpty();
+    }
+
+    @Test
+    void aConditionThatHasLetALineCountIsTrustedAfterARestart() throws Exception {
+        format = fastlyWith("only_if = fastly_is_edge true");
+        append(0, 5, true);
+        ship();
+        append(5, 50, false);
+
+        assertThat(ship()).isEmpty();
+        assertThat(keptLines()).isEmpty();
+    }
+
+    private LineFormat fastlyWith(String setting) throws IOException {
+        Path file = Files.writeString(home.resolve("own.format"), "like = fastly\n" + setting);
+        return FormatResolver.of(file.toString(), Optional.empty(), Map.of());
     }
 
     private static LineFormat fastly(StockFormats stock) {

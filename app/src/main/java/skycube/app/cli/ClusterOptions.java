@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,11 @@ import skycube.app.security.TokenFile;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 
-/** How a command finds the cluster: by its topology and secrets, or by URLs and a token. */
+/** How a command finds the cluster: by its topology and secrets, or by URLs and a token. An option beats a variable. */
 final class ClusterOptions {
     @Option(
             names = "--topology",
             paramLabel = "FILE",
-            defaultValue = "${env:SKYCUBE_TOPOLOGY}",
             scope = INHERIT,
             description = "The cluster's topology (default: $SKYCUBE_TOPOLOGY).")
     private @Nullable Path file;
@@ -40,9 +41,9 @@ final class ClusterOptions {
             names = "--url",
             paramLabel = "URL",
             split = ",",
-            defaultValue = "${env:SKYCUBE_URL}",
             scope = INHERIT,
-            description = "The nodes to ask, instead of the topology's (default: $SKYCUBE_URL).")
+            description =
+                    "The nodes to ask, instead of the topology's (default: $SKYCUBE_URL, unless --topology or --hub is given).")
     private @Nullable List<URI> urls;
 
     @Option(
@@ -55,15 +56,13 @@ final class ClusterOptions {
     @Option(
             names = "--ca",
             paramLabel = "FILE",
-            defaultValue = "${env:SKYCUBE_CA}",
             scope = INHERIT,
             description = "The cluster's ca.pem (default: $SKYCUBE_CA, or else the topology's).")
     private @Nullable Path authority;
 
     /** For a command that takes its input from the topology. */
     Path topologyFile() {
-        return Optional.ofNullable(file)
-                .orElseThrow(() -> new CommandFailure("give the topology, with --topology FILE"));
+        return anyTopologyFile().orElseThrow(() -> new CommandFailure("give the topology, with --topology FILE"));
     }
 
     Topology topology() {
@@ -75,6 +74,9 @@ final class ClusterOptions {
     }
 
     FailoverClient hubs() {
+        if (hub != null && (urls != null || anyTopologyFile().isEmpty())) {
+            throw new CommandFailure("--hub names a hub of the topology. With URLs, put that hub's first");
+        }
         return client(topology -> Stream.concat(Stream.ofNullable(hub).map(topology::hub), topology.hubs().stream())
                 .map(Topology.Hub::http));
     }
@@ -86,10 +88,10 @@ final class ClusterOptions {
 
     /** A client for each node of each site, by their names. It is empty unless the command goes by a topology. */
     Map<String, SortedMap<String, FailoverClient>> siteNodes() {
-        if (file == null || urls != null) {
+        if (anyTopologyFile().isEmpty() || urlsInPlaceOfTopology().isPresent()) {
             return Map.of();
         }
-        Topology topology = Topology.load(file);
+        Topology topology = topology();
         FailoverClient hubs = hubs();
         var sites = new TreeMap<String, SortedMap<String, FailoverClient>>();
         for (Topology.Site site : topology.sites()) {
@@ -100,23 +102,62 @@ final class ClusterOptions {
         return sites;
     }
 
+    private Optional<Path> anyTopologyFile() {
+        return Optional.ofNullable(file).or(() -> variable("TOPOLOGY").map(Path::of));
+    }
+
+    private Optional<List<URI>> urlsInPlaceOfTopology() {
+        return Optional.ofNullable(urls).or(() -> file != null || hub != null ? Optional.empty() : urlsOfVariable());
+    }
+
+    private static Optional<List<URI>> urlsOfVariable() {
+        try {
+            return variable("URL")
+                    .map(text -> Stream.of(text.split(",")).map(URI::create).toList());
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("SKYCUBE_URL: " + e.getMessage());
+        }
+    }
+
+    /** The variables' token and authority belong to their URLs, so they are not for a cluster that has none of those. */
+    private boolean areVariablesForOtherCluster(Topology topology) {
+        Set<String> own = Stream.concat(
+                        topology.hubs().stream().map(Topology.Hub::http),
+                        topology.sites().stream()
+                                .flatMap(site -> site.nodes().stream())
+                                .map(Topology.SiteNode::http))
+                .map(address -> topology.url(address).getAuthority())
+                .collect(Collectors.toSet());
+        return urlsInPlaceOfTopology().isEmpty()
+                && urlsOfVariable()
+                        .filter(others -> others.stream().map(URI::getAuthority).noneMatch(own::contains))
+                        .isPresent();
+    }
+
+    private static Optional<String> variable(String name) {
+        return Optional.ofNullable(System.getenv("SKYCUBE_" + name));
+    }
+
     private FailoverClient client(Function<Topology, Stream<Address>> nodes) {
-        Optional<Topology> topology = Optional.ofNullable(file).map(Topology::load);
+        Optional<Topology> topology = anyTopologyFile().map(Topology::load);
         Optional<SecretsFolder> secrets = topology.map(known -> new SecretsFolder(known.secrets()));
-        List<URI> bases = Optional.ofNullable(urls)
+        List<URI> bases = urlsInPlaceOfTopology()
                 .or(() -> topology.map(
                         known -> nodes.apply(known).distinct().map(known::url).toList()))
                 .orElseThrow(() -> new CommandFailure("say where the cluster is, with --topology FILE or --url URL"));
         if (!bases.stream().allMatch(base -> base.toString().matches("https?://.+"))) {
             throw new CommandFailure("--url must begin with http:// or https://");
         }
+        boolean heedsVariables =
+                topology.filter(this::areVariablesForOtherCluster).isEmpty();
         String token = Optional.ofNullable(tokenFile)
                 .map(TokenFile::tokenIn)
-                .or(() -> Optional.ofNullable(System.getenv("SKYCUBE_TOKEN")))
+                .or(() -> variable("TOKEN").filter(_ -> heedsVariables))
                 .or(() -> secrets.map(known -> TokenFile.tokenIn(known.operatorToken())))
                 .orElseThrow(() ->
                         new CommandFailure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));
         var tls = Optional.ofNullable(authority)
+                .or(() -> variable("CA").filter(_ -> heedsVariables).map(Path::of))
                 .or(() -> secrets.map(SecretsFolder::authorityCertificate).filter(Files::exists))
                 .map(Tls::forClients);
         return new FailoverClient(

@@ -19,7 +19,12 @@ import skycube.cube.Schema;
 
 @Command(name = "init", description = "Fill the secrets folder with certificates and tokens. What is there is kept.")
 public final class InitCommand implements Subcommand, Runnable {
-    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The cluster's topology.")
+    @Option(
+            names = "--topology",
+            required = true,
+            paramLabel = "FILE",
+            defaultValue = "${env:SKYCUBE_TOPOLOGY}",
+            description = "The cluster's topology (default: $SKYCUBE_TOPOLOGY).")
     private Path file = Path.of("");
 
     @Option(

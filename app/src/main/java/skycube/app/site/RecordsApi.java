@@ -54,7 +54,10 @@ record RecordsApi(
                 call,
                 type -> type.equals("text/plain") && namesSyntax(call) ? Format.NDJSON : formatOf(type),
                 receipt -> {
-                    if (receipt.saved() == 0) {
+                    boolean areAllPassedOver = receipt.rejectedCount() == 0
+                            && namesSyntax(call)
+                            && syntaxOf(call, Format.NDJSON).mapping() != null;
+                    if (receipt.saved() == 0 && !areAllPassedOver) {
                         throw ReceiptReplies.noGoodLine(receipt);
                     }
                     return new Reply(

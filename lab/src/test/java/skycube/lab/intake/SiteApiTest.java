@@ -259,6 +259,16 @@ class SiteApiTest {
         assertThat(saved("/agent")).isEqualTo(2);
     }
 
+    @Test
+    void aBatchOfAShieldsLinesIsTakenAndSavesNothing() throws Exception {
+        String line = """
+                {"timestamp":%d,"host":"a.b","url":"/shield","response_status":200,"fastly_is_edge":false}""".formatted(now() / 1_000);
+
+        assertThat(postText("?format=fastly", line).status()).isEqualTo(200);
+        assertProblem(400, "no line is good", postText("?format=fastly", line + "\njunk"));
+        assertThat(saved("/shield")).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
     POST | /v1/logs             | Accept           | */*        | 400 | 3  | no line is good; line 1: ts: missing

@@ -35,6 +35,8 @@ import skycube.shipper.state.ShipperCheckpoint;
  *   <li>If it is in another layout, good lines prove nothing about it. The lease then also waits until it counts or is
  *       given up, or the site has sealed its window.
  * </ul>
+ *
+ * <p>Until a format has let one line count, the lines that the user's own {@code only_if} or {@code skip} passes over are rejected too.
  */
 public final class RejectedLinePolicy {
     private static final Logger LOG = LoggerFactory.getLogger(RejectedLinePolicy.class);
@@ -44,6 +46,9 @@ public final class RejectedLinePolicy {
 
     /** A short run may meet nothing but a little junk, and does not fail for fewer lines than this. */
     private static final int FEW_LINES = 4;
+
+    private static final ReceiptLineOutcomes.Fate PASSED_OVER = new ReceiptLineOutcomes.Fate(
+            ReceiptLineOutcomes.Kind.DOES_NOT_COUNT, "the format's only_if or skip has passed over every line so far");
 
     private final LineFormat format;
     private final ShipperCheckpoint checkpoint;
@@ -119,6 +124,9 @@ public final class RejectedLinePolicy {
     private List<RejectedLineStore.Entry> judge(PendingBatch batch, BatchVerdict.Receipt receipt) {
         var fates = new ReceiptLineOutcomes(batch.body(), receipt);
         var bad = new ArrayList<RejectedLineStore.Entry>();
+        if (receipt.hasSavedAny()) {
+            checkpoint.onLineCounted();
+        }
         int number = 0;
         for (RawLineChunk part : batch.parts()) {
             byte[] lines = part.lines();
@@ -128,6 +136,12 @@ public final class RejectedLinePolicy {
             for (int at = 0, end; at < lines.length; at = end) {
                 end = LineBoundaries.end(lines, at);
                 ReceiptLineOutcomes.Fate fate = fates.of(++number);
+                if (fate.kind() == ReceiptLineOutcomes.Kind.NO_REQUEST
+                        && !checkpoint.hasRouteCounted()
+                        && reader.parse(Arrays.copyOfRange(lines, at, end)) instanceof ParsedLine.NoRequest passed
+                        && passed.isByUsersRule()) {
+                    fate = PASSED_OVER;
+                }
                 if (fate.kind() == ReceiptLineOutcomes.Kind.COUNTS) {
                     countedLines++;
                     acceptance.onGoodLine(part.log());
@@ -153,7 +167,10 @@ public final class RejectedLinePolicy {
     private void noteBad(RawLineChunk part, LineFormat reader, byte[] line, ReceiptLineOutcomes.Fate fate) {
         lastReasons.put(part.log(), fate.reason());
         boolean mayCount = fate.kind() == ReceiptLineOutcomes.Kind.DOES_NOT_COUNT;
-        if (reader.parse(line) instanceof ParsedLine.Misfit misfit) {
+        ParsedLine parsed = reader.parse(line);
+        if (parsed instanceof ParsedLine.NoRequest(byte[] record, boolean isByUsersRule) && isByUsersRule) {
+            mayCount = record.length > 0; // An idle server writes messages too, and must not hold the finals.
+        } else if (parsed instanceof ParsedLine.Misfit misfit) {
             OptionalLong time = newestTimeIn(line);
             mayCount = time.isPresent() || !misfit.isOtherLayout();
             if (misfit.isOtherLayout()) {

@@ -32,6 +32,7 @@ import skycube.shipper.refusal.ShipperStopException;
  * since 5         the body's lines, whether a batch was ever made, standings, route, the lease's nodes, cuts
  * since 6         the standings end with the time of the newest line that the lease waits for
  * optional        the stored headers. Release 0.2.0 neither writes nor reads them
+ * optional        whether a line has counted by this route. Release 0.4.0 neither writes nor reads that
  * </pre>
  */
 public final class ShipperCheckpoint {
@@ -55,6 +56,7 @@ public final class ShipperCheckpoint {
     private ReadAheadSpoolFile spoolFile;
     private boolean hasMadeBatch;
     private String route = "";
+    private boolean hasRouteCounted;
     private List<URI> leaseNodes = List.of();
 
     /** What the file has of the parts that must not wait for the next batch to be saved. */
@@ -163,7 +165,17 @@ public final class ShipperCheckpoint {
     public boolean changeRoute(String next) {
         boolean isChanged = !route.equals(next);
         route = next;
+        hasRouteCounted &= !isChanged;
         return isChanged;
+    }
+
+    /** Whether a line has counted since the format or the nodes last changed. */
+    public boolean hasRouteCounted() {
+        return hasRouteCounted;
+    }
+
+    public void onLineCounted() {
+        hasRouteCounted = true;
     }
 
     /** The nodes of the site at which the shipper may hold a lease. */
@@ -215,6 +227,7 @@ public final class ShipperCheckpoint {
         out.text(route).list(leaseNodes, node -> out.text(node.toString()));
         out.list(cuts.entrySet(), cut -> out.text(cut.getKey()).varint(cut.getValue()));
         return out.list(storedHeaders.entrySet(), log -> out.text(log.getKey()).list(log.getValue(), out::text))
+                .flag(hasRouteCounted)
                 .toArray();
     }
 
@@ -261,6 +274,7 @@ public final class ShipperCheckpoint {
         for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) {
             storedHeaders.put(in.text(), in.list(in::text));
         }
+        hasRouteCounted = in.remaining() > 0 && in.flag();
     }
 
     private static long checksum(byte[] content) {

@@ -13,6 +13,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.formats.FormatResolver;
+import skycube.formats.FormatWithDefaults;
 import skycube.formats.JsonGrammar;
 import skycube.formats.LineFormat;
 import skycube.formats.ParsedLine;
@@ -57,6 +58,11 @@ public record LineSyntax(boolean isLoose, @Nullable LineFormat mapping) {
                 true,
                 COMPILED.computeIfAbsent(key, _ -> FormatResolver.forRequest(key.getFirst(), changes))
                         .fresh());
+    }
+
+    /** For lines that {@link OtlpLogsConverter} has written. */
+    LineSyntax withResources() {
+        return mapping == null ? this : new LineSyntax(isLoose, new FormatWithDefaults(mapping));
     }
 
     CarefulReader carefulReader(Schema schema, FastLineParser fast) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Schema;
+import skycube.formats.FormatWithDefaults;
 
 /** Writes OTLP's log records as lines. Values come as {@link OtlpAttributeReader} gives them. */
 final class OtlpLineWriter {
@@ -29,12 +30,15 @@ final class OtlpLineWriter {
     private final List<String> names;
     private final SerializedString[] quotedNames;
     private final int[] columnPlaces;
+    private final boolean isMapped;
     private final boolean readsTimeOfRecord;
     private final BudgetedBytes lines;
     private final JsonGenerator json;
 
-    OtlpLineWriter(List<String> names, Schema schema, RequestMemoryBudget.Share share) throws IOException {
+    OtlpLineWriter(List<String> names, boolean isMapped, Schema schema, RequestMemoryBudget.Share share)
+            throws IOException {
         this.names = names;
+        this.isMapped = isMapped;
         quotedNames = names.stream().map(SerializedString::new).toArray(SerializedString[]::new);
         columnPlaces = schema.fields().stream()
                 .mapToInt(field -> names.indexOf(field.name()))
@@ -65,11 +69,16 @@ final class OtlpLineWriter {
         String line = new String(body, ISO_8859_1).stripTrailing().replace('\n', '\r');
         if (line.endsWith("}") && line.contains(":")) {
             String time = millis != 0 && readsTimeOfRecord ? ",\"" + LenientValueParser.OTLP_TIME + "\":" + millis : "";
-            line = line.substring(0, line.length() - 1) + lackingColumns(resource, line) + time + "}";
+            line = line.substring(0, line.length() - 1) + (isMapped ? "" : lackingColumns(resource, line)) + time + "}";
         }
         json.flush();
         lines.write((line.isEmpty() ? "{}" : line).getBytes(ISO_8859_1));
-        lines.write('\n');
+        if (isMapped && !isEmpty(resource)) {
+            lines.write(FormatWithDefaults.SEPARATOR);
+            writeValues(resource);
+        } else {
+            lines.write('\n');
+        }
     }
 
     /** As further members, those of its resource's attributes that are named after a column, and that a JSON object lacks. */

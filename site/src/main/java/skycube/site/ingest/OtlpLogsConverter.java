@@ -3,11 +3,13 @@ package skycube.site.ingest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.formats.LineFormat;
 import skycube.site.ingest.OtlpAttributeReader.Empty;
@@ -37,13 +39,16 @@ final class OtlpLogsConverter {
     private final OtlpMessageReader in;
     private final RequestMemoryBudget.Share share;
 
-    /** The members that the syntax reads, and those that only show whether a record is a request. */
+    /** The members that the syntax reads, the columns, and the members that only show whether a record is a request. */
     private final List<String> names;
 
     /** The places of the names that a record may have values of, other than a log agent's time. */
     private final int[] ownPlaces;
 
     private final int timePlace;
+    /** When a collector read a record is the last choice for its time. */
+    private final int observedPlace;
+
     private final OtlpAttributeReader attributes;
     private final OtlpLineWriter lines;
     private int recordCount;
@@ -91,7 +96,11 @@ final class OtlpLogsConverter {
         this.share = share;
         Set<String> members = syntax.members(schema);
         Set<String> ofMessages = syntax.mapping() instanceof LineFormat format ? format.fieldsOfMessages() : Set.of();
-        names = Stream.concat(members.stream(), ofMessages.stream())
+        names = Stream.of(
+                        members,
+                        ofMessages,
+                        schema.fields().stream().map(Column::name).toList())
+                .flatMap(Collection::stream)
                 .distinct()
                 .sorted()
                 .toList();
@@ -100,8 +109,11 @@ final class OtlpLogsConverter {
                         && LenientValueParser.TIME_MEMBERS.indexOf(names.get(place)) <= 0)
                 .toArray();
         timePlace = names.indexOf(LineLimits.TIME_FIELD);
+        observedPlace = syntax.isLoose() && members.contains(LenientValueParser.OTLP_TIME)
+                ? names.indexOf(LenientValueParser.OTLP_TIME)
+                : timePlace;
         attributes = new OtlpAttributeReader(in, names, share);
-        lines = new OtlpLineWriter(names, schema, share);
+        lines = new OtlpLineWriter(names, syntax.mapping() != null, schema, share);
     }
 
     static InputStream toLines(OtlpMessageReader in, LineSyntax syntax, Schema schema, RequestMemoryBudget.Share share)
@@ -170,8 +182,9 @@ final class OtlpLogsConverter {
             lines.writeCarried(line, record.millis(), resource);
         } else {
             record.addMissing(resource);
-            if (timePlace >= 0 && record.millis() != 0) {
-                record.addMissing(timePlace, record.millis());
+            int place = record.timeNanos != 0 ? timePlace : observedPlace;
+            if (place >= 0 && record.millis() != 0) {
+                record.addMissing(place, record.millis());
             }
             lines.writeValues(record.values);
         }

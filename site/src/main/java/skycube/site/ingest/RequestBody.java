@@ -113,7 +113,11 @@ final class RequestBody {
         }
         LineFormat reader = mapping == null ? null : mapping.after(mapping.headers());
         var syntax = new LineSyntax(request.syntax().isLoose(), reader);
-        ParsedBody parsed = readers.read(format.toLines(body, syntax, schema, share), syntax, schema, now);
+        ParsedBody parsed = readers.read(
+                format.toLines(body, syntax, schema, share),
+                format == Format.OTLP_PROTOBUF || format == Format.OTLP_JSON ? syntax.withResources() : syntax,
+                schema,
+                now);
         contradictsOwnNames = reader != null && reader.contradictsOwnNames();
         if (syntax.mapping() != null || format.maxBytes() > DecodedBody.MAX_BYTES) {
             // Its records can be larger than a body of strict lines, which is what the log has room for.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
 import skycube.cube.Column;
 import skycube.cube.Schema;
@@ -163,6 +164,41 @@ class LineSyntaxTest {
                           {"key":"domain","value":{"stringValue":"other"}}]},"scopeLogs""");
 
         assertSameRecords(take(Format.OTLP_JSON, LineSyntax.LOOSE, body), CLEAN);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            json           | domain = host server.address | server.address | {"ts":1799082005000,"path":"/x","status":200,"bytes":9}
+            nginx-json     | ``                           | host           | {"msec":"1799082005","request_uri":"/x","status":"200","bytes_sent":"9"}
+            nginx-combined | ``                           | domain         | ::1 - - [04/Jan/2027:17:00:05 +0000] "GET /x HTTP/1.1" 200 9 "-" "curl"
+            """)
+    void aMappedLineTakesWhatItLacksFromItsOwnResource(String format, String changes, String key, String line)
+            throws Exception {
+        String resourceLogs = """
+                {"resource":{"attributes":[{"key":"%s","value":{"stringValue":"%s"}}]},"scopeLogs":[{"logRecords":[{"body":%s}]}]}""";
+        String body = "{\"resourceLogs\":[%s,%s]}"
+                .formatted(
+                        resourceLogs.formatted(key, "a.b", carried(line)),
+                        resourceLogs.formatted(key, "c.d", carried(line)));
+
+        Submission taken = take(Format.OTLP_JSON, LineSyntax.of(format, changes, SCHEMA), body);
+
+        Batch.Texts domains = taken.batch().texts(SCHEMA.fields().getFirst());
+        assertThat(taken.rejected()).isEmpty();
+        assertThat(new String(domains.bytes(), UTF_8)).startsWith("a.bc.d");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"observedTimeUnixNano, 4000", "timeUnixNano, 5250"})
+    void anAgentsMemberForTheTimeOutranksOnlyTheTimeOfReading(String member, String millis) throws Exception {
+        String record = """
+                {"%s":"%d000000","attributes":[{"key":"timestamp","value":{"intValue":1799082004000}},
+                  {"key":"domain","value":{"stringValue":"a.b"}},{"key":"path","value":{"stringValue":"/x"}},
+                  {"key":"status","value":{"intValue":200}},{"key":"bytes","value":{"intValue":9}},
+                  {"key":"latency_us","value":{"intValue":12000}},{"key":"country","value":{"stringValue":"no"}}]}""".formatted(member, NOW);
+
+        assertSameRecords(
+                take(Format.OTLP_JSON, LineSyntax.LOOSE, otlp(List.of(record))), CLEAN.replace("5250", millis));
     }
 
     @Test
