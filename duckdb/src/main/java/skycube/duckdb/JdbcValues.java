@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class JdbcValues {
     private static final JsonFactory JSON = new JsonFactory();
 
+    /** The driver gives an infinite time as one that is over 285,000 years away, in either direction. */
+    private static final long INFINITE_MILLIS = 9_000_000_000_000_000L;
+
     private JdbcValues() {}
 
     static @Nullable Object toResult(@Nullable Object value) throws SQLException, IOException {
@@ -41,7 +44,8 @@ final class JdbcValues {
             case LocalDate day -> toResult(day.atStartOfDay());
             case LocalDateTime time -> toResult(time.toInstant(ZoneOffset.UTC));
             case OffsetDateTime time -> toResult(time.toInstant());
-            case Instant time -> time.toEpochMilli();
+            case Instant time ->
+                Math.abs(time.toEpochMilli()) < INFINITE_MILLIS ? Long.valueOf(time.toEpochMilli()) : null;
             case Blob blob -> toResult(blob.getBytes(1, (int) blob.length()));
             case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             case Array _, DuckDBStruct _, Map<?, ?> _ -> toJson(value);
@@ -76,10 +80,13 @@ final class JdbcValues {
     private static void write(@Nullable Object value, JsonGenerator json) throws SQLException, IOException {
         switch (value) {
             case null -> json.writeNull();
+            // The members of a row such as (a, b) all have the empty name.
+            case DuckDBStruct row when row.getMap().containsKey("") -> write(row.getAttributes(), json);
             case DuckDBStruct struct -> write(struct.getMap(), json);
-            case Array list -> {
+            case Array list -> write(list.getArray(), json);
+            case Object[] elements -> {
                 json.writeStartArray();
-                for (Object element : (Object[]) list.getArray()) {
+                for (Object element : elements) {
                     write(element, json);
                 }
                 json.writeEndArray();

@@ -53,6 +53,24 @@ class DuckDbPoolTest {
     }
 
     @Test
+    void aRowKeepsAllItsMembers() throws Exception {
+        try (var session = open()) {
+            assertThat(session.query("SELECT ('a', 1, NULL), [(1, {b: (2, [3])})]")
+                            .getFirst())
+                    .containsExactly(new JsonValue("[\"a\",1,null]"), new JsonValue("[[1,{\"b\":[2,[3]]}]]"));
+        }
+    }
+
+    @Test
+    void aTimeThatIsNotFiniteIsNull() throws Exception {
+        try (var session = open()) {
+            assertThat(session.query(
+                            "SELECT unnest(['infinity', '-infinity']) AS t, t::TIMESTAMP, t::TIMESTAMPTZ, t::DATE"))
+                    .allSatisfy(row -> assertThat(row.subList(1, 4)).containsOnlyNulls());
+        }
+    }
+
+    @Test
     void aResultOfManyBlocksHasEachRowInItsPlace() throws Exception {
         try (var session = open()) {
             ResultTable result = session.query("SELECT range, repeat('x', range % 50) FROM range(15000)");

@@ -2,8 +2,10 @@ package skycube.outer;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
@@ -19,6 +21,7 @@ import skycube.outer.cut.RecordConditions;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.sql.Plan;
+import skycube.sql.Row;
 import skycube.sql.SqlException;
 
 /**
@@ -104,13 +107,61 @@ public final class OneTimeSqlRunner {
         Optional<Plan> plan = SiteDialectCheck.planOf(schema, question.sql());
         QueryCutter.Result result = plan.isPresent() && question.from().isPresent()
                 ? new QueryCutter.Result(
-                        CutQuery.of(plan.get()), List.of(), List.of(Optional.empty()), Long.MIN_VALUE, Long.MAX_VALUE)
+                        CutQuery.of(plan.get()),
+                        List.of(),
+                        List.of(Optional.empty()),
+                        Long.MIN_VALUE,
+                        Long.MAX_VALUE,
+                        List.of())
                 : cut(question, to, isAbandoned);
-        CutQuery cut = scope.restrict(plan.map(CutQuery::of).orElse(result.cut()), schema);
         Span span = spanOf(question, result, to);
+        Span asked = question.to().isPresent() ? span : narrowed(span, result);
+        CutQuery cut = scope.restrict(plan.map(CutQuery::of).orElse(result.cut()), schema);
+        TypedAnswer answer = answer(question, cut, result, span, asked, isAbandoned);
+        for (String sql : result.failureQuestions()) {
+            var counting = new OneTimeQuestion(
+                    sql,
+                    question.from(),
+                    OptionalLong.of(asked.end()),
+                    question.timeoutMillis(),
+                    question.waitsForMissing());
+            answer = unlessFailed(answer, answer(counting, isAbandoned));
+        }
+        return answer;
+    }
+
+    /** That answer also lacks what the count of failures lacks, since those records may have failed. */
+    private static TypedAnswer unlessFailed(TypedAnswer typed, TypedAnswer failures) {
+        List<String> expressions = failures.answer().columns();
+        for (Row row : failures.answer().rows().page(0, failures.answer().rows().count())) {
+            for (int place = 0; place < expressions.size(); place++) {
+                if (row.values().get(place).shown() instanceof Number count && count.longValue() > 0) {
+                    throw new SqlException(
+                            ("%s fails for %d of the records, as by an overflow or a value that it does not take. Cast to a wider type, as in"
+                                            + " x::numeric, leave such records out, or write try(x) for a null where x fails")
+                                    .formatted(expressions.get(place), count.longValue()),
+                            1,
+                            1);
+                }
+            }
+        }
+        return new TypedAnswer(
+                WindowCoverageSum.shortfallOf(failures.answer()).addedTo(typed.answer()),
+                typed.columns(),
+                Stream.concat(typed.parts().stream(), failures.parts().stream()).toList());
+    }
+
+    /** @param asked the part of the span that the sites must read */
+    private TypedAnswer answer(
+            OneTimeQuestion question,
+            CutQuery cut,
+            QueryCutter.Result result,
+            Span span,
+            Span asked,
+            BooleanSupplier isAbandoned)
+            throws InterruptedException {
         List<Plan> plans =
                 cut.parts().stream().map(sql -> Plan.compile(schema, sql)).toList();
-        Span asked = question.to().isPresent() ? span : narrowed(span, result);
         List<Answer> parts =
                 fetcher(cut, plans, isAbandoned).answer(result.keyLists(), asked, question.timeoutMillis());
         var coverage = new CombinedPartCoverage(parts);
@@ -159,6 +210,7 @@ public final class OneTimeSqlRunner {
                     question.sql(),
                     question.from(),
                     to,
+                    question.failsOnRecord(),
                     views -> views.stream().noneMatch(View::hasFormulas) || source.takesFormulas());
         }
     }

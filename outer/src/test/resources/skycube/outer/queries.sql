@@ -283,3 +283,14 @@ SELECT count(DISTINCT if(status = 200, upper(domain), domain COLLATE NOCASE)) FR
 SELECT count(*) FROM requests GROUP BY if(status = 200, upper(domain), domain COLLATE NOCASE)
 SELECT domain FROM requests GROUP BY 1 HAVING domain IN ('b.com', 'x' COLLATE NOCASE)
 SELECT domain FROM requests WHERE domain > 'A' GROUP BY 1 ORDER BY coalesce(domain, '' COLLATE NOCASE) LIMIT 2
+
+-- A row is compared with a subquery column by column
+SELECT count(*) FROM requests WHERE (domain, latency_us) NOT IN (SELECT domain, max(latency_us) FROM requests GROUP BY domain)
+SELECT count(*) FROM requests WHERE (path, latency_us) IN (SELECT path, max(latency_us) FROM requests GROUP BY path)
+SELECT count(*) FROM requests WHERE (domain, status) IN (VALUES ('a.com', 200), ('www.b.com', 404))
+SELECT (domain, status + 0) IN (VALUES ('a.com', 200), ('www.b.com', NULL)) AS known, count(*) FROM requests GROUP BY 1
+SELECT countif((domain, status * 0.01) IN (SELECT domain, CAST(price AS DECIMAL(9,4)) FROM owners)) FROM requests
+SELECT count(*) FROM requests WHERE (domain, status) IN (('a.com', 200), ('www.b.com', NULL))
+
+-- A failure within the query's own try makes all of it null
+SELECT count(try(coalesce(CAST(path AS INTEGER), 1))) FROM requests

@@ -5,8 +5,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.postgres.protocol.Field;
+import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.ReplyWriter;
 import skycube.postgres.protocol.ReplyWriter.Signal;
 import skycube.postgres.protocol.Request.Formats;
@@ -17,6 +20,9 @@ import skycube.postgres.text.Statement;
 final class Portal implements AutoCloseable {
     /** About what a token takes of the heap. */
     private static final long TOKEN_BYTES = 128;
+
+    /** Every value of a parameter is spelled with one of these. */
+    private static final Pattern CONSTANT = Pattern.compile("'|\\b\\d|\\bNULL\\b|\\[]|list_value\\(\\)");
 
     private final Statement statement;
     private final Formats formats;
@@ -102,8 +108,8 @@ final class Portal implements AutoCloseable {
     }
 
     private StatementResult.Rows kept(StatementResult.Rows rows) {
-        if (fields != null && fields.size() != rows.fields().size()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error("the statement's columns have changed; prepare it again");
+        if (fields != null && !areSameColumns(fields, rows.fields())) {
+            throw PostgresError.ofChangedColumns();
         }
         formats.requireFit(rows.fields().size());
         memory.add(rows.memoryBytes());
@@ -116,6 +122,18 @@ final class Portal implements AutoCloseable {
                     !fields.get(place).type().canShow(rows.fields().get(place).type()));
         }
         return new StatementResult.Rows(fields, rows.rows(), rows.memoryBytes(), rows.notice());
+    }
+
+    /** A column without an alias is named by its text, and so changes its name with a parameter in it. */
+    private boolean areSameColumns(List<Field> described, List<Field> given) {
+        boolean hasParameters = prepared != null && !prepared.types().isEmpty();
+        return described.size() == given.size()
+                && IntStream.range(0, given.size()).allMatch(place -> {
+                    List<String> names = List.of(
+                            described.get(place).name(), given.get(place).name());
+                    return names.getFirst().equals(names.getLast())
+                            || (hasParameters && names.stream().allMatch(CONSTANT.asPredicate()));
+                });
     }
 
     private List<?> fitting(List<?> row) {

@@ -24,6 +24,9 @@ final class DuckDatabase implements QueryBackend, AutoCloseable {
     volatile CountDownLatch hanging = new CountDownLatch(1);
     volatile long timeoutMillis;
 
+    /** The names of the two columns of the table {@code plans}, which has one row: 500 as its quota, and 12 as its price. */
+    volatile List<String> columnsOfPlans = List.of("quota", "price");
+
     private final DuckDbPool pool = new DuckDbPool(DuckDbPool.Limits.of(1));
 
     @Override
@@ -73,6 +76,15 @@ final class DuckDatabase implements QueryBackend, AutoCloseable {
                             .mapToObj(n -> List.of(NOON + 1_000 * n, "d" + n % 3, n))
                             .toList(),
                     Optional.of("only")));
+            session.load(new Table(
+                    "",
+                    "plans",
+                    columnsOfPlans.stream()
+                            .map(name -> new TypedColumn(name, "BIGINT"))
+                            .toList(),
+                    List.of(columnsOfPlans.stream()
+                            .map(name -> name.equals("quota") ? 500L : 12L)
+                            .toList())));
             return session.query(sql);
         }
     }

@@ -247,4 +247,29 @@ class ParametersTest {
         }
         return lines(statement.executeQuery());
     }
+
+    @Test
+    void aPreparedStatementWhoseColumnsChangePlacesIsPreparedAgain() throws SQLException {
+        try (var connection = port.connect("prepareThreshold=1");
+                var statement = connection.prepareStatement("SELECT *, ? + 1 FROM plans")) {
+            for (int run = 0; run < 6; run++) {
+                database.columnsOfPlans = run < 3 ? List.of("quota", "price") : List.of("price", "quota");
+                statement.setInt(1, run);
+
+                assertThat(Port.lines(statement.executeQuery(), "quota", "price"))
+                        .containsExactly("500|12");
+            }
+        }
+    }
+
+    @Test
+    void aSmallParameterIsComputedOnAsAnInteger() throws SQLException {
+        try (var connection = port.connect("");
+                var statement = connection.prepareStatement(
+                        "SELECT sum(CASE WHEN bytes < 2 THEN ? ELSE 0 END * 1000) FROM requests")) {
+            statement.setShort(1, (short) 40);
+
+            assertThat(Port.lines(statement.executeQuery())).containsExactly("80000");
+        }
+    }
 }

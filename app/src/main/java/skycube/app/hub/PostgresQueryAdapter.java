@@ -153,7 +153,7 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
     }
 
     private static OneTimeQuestion question(String text, long timeoutMillis) {
-        return new OneTimeQuestion(text, OptionalLong.empty(), OptionalLong.empty(), timeoutMillis);
+        return new OneTimeQuestion(text, OptionalLong.empty(), OptionalLong.empty(), timeoutMillis, false, true);
     }
 
     private static TypedColumn typed(Column column) {

@@ -157,13 +157,14 @@ final class AggregationPartPlanner {
                         .orElse(List.of());
     }
 
-    /** Calls share a part if the columns with many values that one of them adds include those of the others. */
+    /** Calls share a part if the columns with many values that one of them adds include those of the others. Those with one {@link RecordRanking} always do. */
     private List<List<JsonNode>> callsByKeys(int maxParts) {
         List<PartKeys.Key> ofGroups =
                 shareOf(written.groups(), List.of()).keys().all();
         var columnsByCall = new LinkedHashMap<JsonNode, Set<Column>>();
         for (JsonNode call : selection.calls()) {
-            Stream<PartKeys.Key> keys = shareOf(written.groups(), List.of(call)).keys().all().stream();
+            List<JsonNode> together = RecordRanking.callsRankedLike(call, selection.calls());
+            Stream<PartKeys.Key> keys = shareOf(written.groups(), together).keys().all().stream();
             columnsByCall.put(call, PartKeys.wideColumnsOf(keys.filter(key -> !ofGroups.contains(key))));
         }
         var byColumns = new LinkedHashMap<Set<Column>, List<JsonNode>>();

@@ -266,6 +266,11 @@ final class GroupTable {
             if (isQuery(node) || is(node, "COLUMN_REF") || (isExpression(node) && !read.usesRecords(node))) {
                 return node;
             }
+            if (isSubquery(node) && functionOf(node.path("child")).equals("row")) {
+                // DuckDB compares a row with a subquery column by column only if it sees the bare call.
+                JsonNode row = node.get("child");
+                return with(node, "child", with(row, "children", guarded(row.get("children"), read)));
+            }
             boolean canBeTried = isExpression(node)
                     && !is(node, "LAMBDA")
                     && !is(node, "COLLATE")
@@ -284,10 +289,11 @@ final class GroupTable {
                 .matches("CONJUNCTION_.*|CASE_EXPR|OPERATOR_(COALESCE|NOT|IS_NULL|IS_NOT_NULL)");
     }
 
+    /** Within a {@code try} of the query's own, a failure makes all of it null. */
     private static JsonNode guardedWithin(JsonNode expression, RecordsRead read) {
         return rewrite(
                 expression,
-                node -> is(node, "LAMBDA")
+                node -> is(node, "LAMBDA") || is(node, "OPERATOR_TRY")
                         ? node
                         : passesOverNull(node)
                                 ? rewriteChildren(node, child -> isExpression(child) ? guarded(child, read) : null)

@@ -45,9 +45,15 @@ public final class QueryCutter {
      * @param tables those of {@link CutQuery#tables}, as they were when the query was cut
      * @param keyLists one for each part
      * @param from no record that is booked earlier can matter. Likewise none from {@code to} on
+     * @param failureQuestions those of {@link RecordFailureFinder}, if the question is to fail on a record
      */
     public record Result(
-            CutQuery cut, List<TableUse> tables, List<Optional<SemiJoinKeyFilter>> keyLists, long from, long to) {}
+            CutQuery cut,
+            List<TableUse> tables,
+            List<Optional<SemiJoinKeyFilter>> keyLists,
+            long from,
+            long to,
+            List<String> failureQuestions) {}
 
     /**
      * @param from no row with an earlier time is needed. Likewise none from {@code to} on
@@ -95,6 +101,8 @@ public final class QueryCutter {
     private SiteQueryCollector parts;
     private SiteAbilities abilities = SiteAbilities.FORMULAS;
     private boolean hasSourceWithUpperLimit;
+    private boolean failsOnRecord;
+    private final Set<String> failureQuestions = new LinkedHashSet<>();
 
     private QueryCutter(
             DuckDbSession session, Schema schema, TableCatalog catalog, OptionalLong from, OptionalLong to) {
@@ -127,7 +135,11 @@ public final class QueryCutter {
         return cutter.cut(sql, _ -> true).cut();
     }
 
-    /** As {@link #standing}. */
+    /**
+     * As {@link #standing}.
+     *
+     * @param failsOnRecord whether a record on which an expression fails is to fail the question
+     */
     public static Result oneTime(
             DuckDbSession session,
             Schema schema,
@@ -135,8 +147,11 @@ public final class QueryCutter {
             String sql,
             OptionalLong from,
             long to,
+            boolean failsOnRecord,
             Predicate<List<View>> hasRoom) {
-        return new QueryCutter(session, schema, catalog, from, OptionalLong.of(to)).cut(sql, hasRoom);
+        var cutter = new QueryCutter(session, schema, catalog, from, OptionalLong.of(to));
+        cutter.failsOnRecord = failsOnRecord;
+        return cutter.cut(sql, hasRoom);
     }
 
     /**
@@ -222,7 +237,8 @@ public final class QueryCutter {
                             .toList(),
                     parts.keyLists(),
                     parts.times().from(),
-                    parts.times().to());
+                    parts.times().to(),
+                    List.copyOf(failureQuestions));
         });
     }
 
@@ -425,6 +441,10 @@ public final class QueryCutter {
         if (standIns.isEmpty() && analyzer.query(query).orElse(null) instanceof RecordsRelation relation) {
             OuterSqlFragment selection = replace(relation, names);
             selections.put(query, selection);
+            if (failsOnRecord && relation instanceof Selection written) {
+                failureQuestions.addAll(RecordFailureFinder.questionsAbout(
+                        written, new RecordsRead(syntax, columns, written.records(), span, abilities)));
+            }
             return selection;
         }
         JsonNode outer = new TieBreaker(syntax).broken(query, cutWithin(query), names.isPresent());
@@ -462,7 +482,7 @@ public final class QueryCutter {
                 return node;
             }
             Optional<TopRowAggregate> pick =
-                    Builtins.isAggregate(node) ? TopRowAggregate.of(node, read) : Optional.empty();
+                    Builtins.isAggregate(node) ? TopRowAggregate.of(node, selection.calls(), read) : Optional.empty();
             pick.ifPresent(_ -> parts.noteShortcut());
             return pick.flatMap(known -> replace(known.asTopList(selection.records(), syntax), Optional.empty())
                             .query())
@@ -496,6 +516,7 @@ public final class QueryCutter {
                 ? new AggregationCutter(
                                 PredicatePushdown.of(source), inlined.orElse(selection), parts, this::cutQueries)
                         .cut(names)
-                : new RecordListingCutter(source, inlined.orElse(selection), this::cutQueries).cut(parts);
+                : new RecordListingCutter(source, inlined.orElse(selection), this::cutQueries, failsOnRecord)
+                        .cut(parts);
     }
 }

@@ -50,9 +50,13 @@ final class RecordListingCutter {
     private final DuckDbSyntaxService syntax;
     private final Selection selection;
     private final UnaryOperator<JsonNode> cutSubqueries;
+    private final boolean failsOnRecord;
     private final List<Column> columns = new ArrayList<>();
 
-    RecordListingCutter(RecordsRead read, Selection selection, UnaryOperator<JsonNode> cutSubqueries) {
+    /** @param failsOnRecord whether a column that fails on a listed record fails the question, and is not null */
+    RecordListingCutter(
+            RecordsRead read, Selection selection, UnaryOperator<JsonNode> cutSubqueries, boolean failsOnRecord) {
+        this.failsOnRecord = failsOnRecord;
         this.read = read;
         this.selection = selection;
         this.cutSubqueries = cutSubqueries;
@@ -154,7 +158,8 @@ final class RecordListingCutter {
     }
 
     private JsonNode overPart(JsonNode expression) {
-        return read.replacing(cutSubqueries.apply(GroupTable.guarded(expression, read)), column -> {
+        JsonNode computed = failsOnRecord ? expression : GroupTable.guarded(expression, read);
+        return read.replacing(cutSubqueries.apply(computed), column -> {
             JsonNode output = columnRef(read.records().alias(), SiteQueryDraft.nameOf(Lists.placeOf(column, columns)));
             return syntax.cast(output, RecordColumns.typeOf(column));
         });

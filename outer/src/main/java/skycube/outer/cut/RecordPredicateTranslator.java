@@ -197,6 +197,7 @@ final class RecordPredicateTranslator {
                                                 syntax.template("coalesce(_0)", subject),
                                                 "children",
                                                 Lists.concat(List.of(subject), values)))
+                                        .filter(type -> !type.startsWith("STRUCT")) // A row's type has no spelling.
                                         .map(type -> values.stream()
                                                 .map(value -> readAs(type, value))
                                                 .toList()));

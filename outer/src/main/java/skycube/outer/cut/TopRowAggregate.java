@@ -9,27 +9,49 @@ import static skycube.outer.tree.Trees.is;
 import static skycube.outer.tree.Trees.member;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Formula;
 import skycube.cube.FormulaOperator;
 import skycube.outer.cut.RecordsRelation.Selection;
 import skycube.outer.tree.DuckDbSyntaxService;
+import skycube.outer.tree.NodeFactory;
 import skycube.outer.tree.Trees;
 
 /**
  * An aggregate over all records that picks one of many values: {@code arg_max}, {@code arg_min} or {@code mode}. That
- * value is the first row of a top list, so only the values that could be first cross the links. Of values that tie, it picks the least.
+ * value is the first row of a top list, so only the values that could be first cross the links. Calls with one
+ * {@link RecordRanking} have lists that are grouped alike, so a tie goes to the same record in all of them: the one with the least values.
  *
+ * @param groups the values of all those calls
  * @param sorts what the top list is ordered by
  * @param conditions what a record must pass to count
  */
-record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> conditions) {
+record TopRowAggregate(JsonNode value, List<JsonNode> groups, List<JsonNode> sorts, List<JsonNode> conditions) {
     private static final double MOST_WEIGHT = 0x1p60;
 
-    /** @param call an aggregate of a selection without groups */
-    static Optional<TopRowAggregate> of(JsonNode call, RecordsRead read) {
+    /** @param call one of the calls, which are the aggregates of a selection without groups */
+    static Optional<TopRowAggregate> of(JsonNode call, List<JsonNode> calls, RecordsRead read) {
+        var groups = new ArrayList<JsonNode>();
+        for (JsonNode other : RecordRanking.callsRankedLike(call, calls)) {
+            if (!(alone(other, read).orElse(null) instanceof TopRowAggregate pick)) {
+                return Optional.empty();
+            }
+            if (groups.stream().noneMatch(group -> Trees.same(group, pick.value))) {
+                groups.add(pick.value);
+            }
+        }
+        return alone(call, read)
+                .filter(_ ->
+                        read.columnsIn(NodeFactory.array(groups)).stream().anyMatch(RecordColumns::canHaveManyValues))
+                .map(pick -> new TopRowAggregate(pick.value, groups, pick.sorts, pick.conditions));
+    }
+
+    private static Optional<TopRowAggregate> alone(JsonNode call, RecordsRead read) {
         DuckDbSyntaxService syntax = read.syntax();
         List<JsonNode> arguments = childrenOf(call);
         if (arguments.isEmpty()
@@ -37,7 +59,7 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> cond
                 || call.get("export_state").asBoolean()
                 || !call.at("/order_bys/orders").isEmpty()
                 || !read.records().joins().isEmpty()
-                || read.columnsIn(arguments.getFirst()).stream().noneMatch(RecordColumns::canHaveManyValues)
+                || !read.usesRecords(arguments.getFirst())
                 || contains(call, node -> is(node, "COLLATE"))
                 || !read.needsOnlyTheRecord(call)) {
             return Optional.empty();
@@ -53,7 +75,7 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> cond
                         member(call, "filter").stream(),
                         arguments.stream().limit(1).map(argument -> syntax.template("_0 IS NOT NULL", argument)))
                 .toList();
-        return sorts.map(known -> new TopRowAggregate(value, known, conditions));
+        return sorts.map(known -> new TopRowAggregate(value, List.of(value), known, conditions));
     }
 
     private static List<JsonNode> byExtreme(JsonNode rank, boolean isGreatest, RecordsRead read) {
@@ -95,7 +117,9 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> cond
 
     /** The top list of one row, which has none where the aggregate is null. */
     Selection asTopList(RecordsRelation.Records records, DuckDbSyntaxService syntax) {
-        JsonNode firstRow = syntax.parse("SELECT 1 GROUP BY 1 LIMIT 1");
+        JsonNode firstRow = syntax.parse(IntStream.range(0, groups.size())
+                .mapToObj(place -> "g" + place)
+                .collect(Collectors.joining(", ", "SELECT 1 GROUP BY ", " LIMIT 1")));
         // Nulls sort last, so the first row has one only if all have. A HAVING would say the same, but would hinder the
         // pruning.
         JsonNode picked = syntax.template(
@@ -106,7 +130,7 @@ record TopRowAggregate(JsonNode value, List<JsonNode> sorts, List<JsonNode> cond
                         .toList()),
                 true,
                 List.of(new Field("", "picked", picked)),
-                List.of(value),
+                groups,
                 firstRow.get("group_sets"),
                 List.of(),
                 Optional.empty(),

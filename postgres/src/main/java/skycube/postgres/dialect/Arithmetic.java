@@ -28,6 +28,8 @@ final class Arithmetic {
             "computes on a numeric quotient, which has only 15 digits here, so the result could be off by one."
                     + " Multiply first and divide last, as in floor(100 * a::numeric / b), or cast to float";
 
+    private static final String INTEGER_TYPES = "(small|big)?int(eger|[248])?";
+
     private Arithmetic() {}
 
     static ValueType typeOfConstant(Value constant) {
@@ -43,7 +45,8 @@ final class Arithmetic {
                 : constant.name().matches("[\\d.]+") ? DECIMAL : NEAREST_DOUBLE;
     }
 
-    static Value translate(Value value) {
+    static Value translate(Value written) {
+        Value value = withFactorsWidened(Seconds.withExactOperands(written));
         ValueType left = value.operand(0).type();
         ValueType right = value.operand(1).type();
         ValueType common = ValueType.commonTo(value.operands());
@@ -65,6 +68,14 @@ final class Arithmetic {
             throw value.refused("shifts by more bits than the number has; cast it to bigint, or shift less");
         }
         return withRealsWidened(value).typed(type);
+    }
+
+    /** DuckDB holds a product of narrow decimals in 18 digits. PostgreSQL's has as many as it needs. */
+    private static Value withFactorsWidened(Value value) {
+        return value.name().equals("*")
+                ? value.withOperands(
+                        value.operands().stream().map(Casts::withAllDigits).toList())
+                : value;
     }
 
     /** For PostgreSQL's {@code div}. */
@@ -105,7 +116,8 @@ final class Arithmetic {
         Expression source = number.source();
         boolean isWidest = source.form() == Form.NAME
                 || source.is(Form.CALL, "sum")
-                || source.is(Form.CAST, "numeric|decimal|hugeint");
+                || source.is(Form.CAST, "numeric|decimal|hugeint")
+                || (source.is(Form.OPERATOR, "\\*") && number.sql().contains("DECIMAL(38,"));
         for (Value operand : number.operands()) {
             isWidest |= mayBeWidest(operand);
         }
@@ -131,7 +143,11 @@ final class Arithmetic {
      * DuckDB's meaning of {@code count(*) / 60} and PostgreSQL's are both in use, and neither must silently become the other. So a quotient
      * of integers is refused, unless it has no remainder or the expression around it {@linkplain #wantsWholeQuotient wants none}.
      */
-    static Value quotient(Value value, boolean isWantedWhole) {
+    static Value quotient(Value written, boolean isWantedWhole) {
+        if (Seconds.overFractionalStep(written).orElse(null) instanceof Value steps) {
+            return steps;
+        }
+        Value value = Seconds.withExactOperands(written);
         Value left = value.operand(0);
         Value right = value.operand(1);
         ValueType common = ValueType.commonTo(value.operands());
@@ -186,8 +202,7 @@ final class Arithmetic {
 
     private static boolean isIntegerConstant(Expression expression) {
         Expression bare = withoutParentheses(expression);
-        return bare.is(Form.CAST, "(small|big)?int(eger|[248])?")
-                        && bare.operands().size() == 1
+        return bare.is(Form.CAST, INTEGER_TYPES) && bare.operands().size() == 1
                 ? bare.operands().getFirst().is(Form.TEXT, "\\d+")
                 : bare.is(Form.NUMBER, "\\d+");
     }
@@ -199,7 +214,8 @@ final class Arithmetic {
     }
 
     /** PostgreSQL rounds a double's tie to the even number, as DuckDB's cast does, and a numeric's away from zero, as DuckDB's function does. */
-    static Value round(Value call) {
+    static Value round(Value written) {
+        Value call = withExactSecondsIfCutToPlaces(written);
         ValueType type = call.operand(0).type();
         if (call.operands().size() == 1 && type.isBetween(REAL, DOUBLE)) {
             return call.rewritten("CAST(CAST(CAST({0} AS DOUBLE) AS BIGINT) AS DOUBLE)")
@@ -222,8 +238,9 @@ final class Arithmetic {
     }
 
     /** For {@code floor}, {@code ceil} and {@code trunc}. */
-    static Value cutOff(Value call) {
-        Value number = call.operand(0).bare();
+    static Value cutOff(Value written) {
+        Value call = withExactSecondsIfCutToPlaces(written);
+        Value number = call.operand(0).bare().typed(call.operand(0).type());
         // If such a quotient is whole, then so is its dividend, which is therefore exact.
         boolean isExactIfWhole = number.source().is(Form.OPERATOR, "/")
                 && number.operand(0).type() != INEXACT
@@ -239,6 +256,27 @@ final class Arithmetic {
         }
         return (call.name().equals("floor") ? call.withOperands(List.of(Times.underFloor(call.operand(0)))) : call)
                 .typed(typeOfRounded(number.type()));
+    }
+
+    private static Value withExactSecondsIfCutToPlaces(Value call) {
+        return call.operands().size() > 1
+                ? call.withOperands(List.of(Seconds.asDecimal(call.operand(0)), call.operand(1)))
+                : call;
+    }
+
+    /**
+     * PostgreSQL rounds a half of a double to the even number, and one of a numeric away from zero. Either may be a double in DuckDB. So where the
+     * statement does not tell the type, a half on which the two differ fails it.
+     */
+    static Value failingAtDoubtfulTie(Value value) {
+        boolean rounds = value.source().is(Form.CALL, "round") || value.source().is(Form.CAST, INTEGER_TYPES);
+        if (!rounds || value.operands().size() != 1 || value.operand(0).type() != UNKNOWN) {
+            return value;
+        }
+        return value.rewritten(
+                "CASE WHEN typeof({0}) IN ('DOUBLE', 'FLOAT') AND abs(TRY_CAST({0} AS DOUBLE)) % 2 = 0.5 THEN error('a half is rounded by its type,"
+                        + " which cannot be told here; cast it to float or numeric first') ELSE {1} END",
+                List.of(value.operand(0), value));
     }
 
     static ValueType typeOfRounded(ValueType type) {

@@ -40,9 +40,28 @@ final class Casts {
             case "time", "time without time zone" -> cast;
             default ->
                 PgType.named(type)
-                        .map(known -> to(known, cast, size).typed(ValueType.of(known)))
+                        .map(known ->
+                                widenedIfSmall(known, to(known, cast, size)).typed(ValueType.of(known)))
                         .orElse(cast.typed(ValueType.DUCKDB_ONLY));
         };
+    }
+
+    /** Beside a smallint, DuckDB narrows a constant, where PostgreSQL widens the smallint. */
+    private static Value widenedIfSmall(PgType type, Value cast) {
+        return type == PgType.INT2 ? cast.wrapped("CAST({0} AS INTEGER)") : cast;
+    }
+
+    /** A cast to a numeric of some size, in DuckDB's widest decimal with its places. Any other value stays. */
+    static Value withAllDigits(Value value) {
+        Expression source = value.bare().source();
+        return source.is(Form.CAST, SIZED)
+                ? value.wrapped("CAST({0} AS DECIMAL(38," + source.name().replaceFirst("[^,]*,?(\\d*).*", "0$1") + "))")
+                : value;
+    }
+
+    /** Whether it is cast to a {@code character}, which is compared without the spaces at its end. */
+    static boolean isPadded(Value value) {
+        return value.bare().source().is(Form.CAST, "(bpchar|char(acter)?)(\\(.*)?");
     }
 
     private static Value to(PgType type, Value cast, String size) {

@@ -18,7 +18,8 @@ final class Comparisons {
 
     private Comparisons() {}
 
-    static Value translate(Value test) {
+    static Value translate(Value written) {
+        Value test = withoutPadding(written);
         int width = columnsOf(test.operand(0)).size();
         if (width > 1 && test.operands().stream().allMatch(row -> columnsOf(row).size() == width)) {
             return ofRows(test);
@@ -26,6 +27,16 @@ final class Comparisons {
         return ValueType.commonTo(test.operands()) == INEXACT && test.operands().size() > 1
                 ? ofInexact(test)
                 : Arithmetic.withRealsWidened(test);
+    }
+
+    private static Value withoutPadding(Value test) {
+        return test.operands().stream().noneMatch(Casts::isPadded)
+                ? test
+                : test.withOperands(test.operands().stream()
+                        .map(side -> side.type() == ValueType.UNTYPED || Casts.isPadded(side)
+                                ? side.wrapped("rtrim({0}, ' ')")
+                                : side)
+                        .toList());
     }
 
     /** Whoever casts to numeric asks for every digit. Otherwise a value within the tolerance of a threshold counts as being on it. */
@@ -69,6 +80,13 @@ final class Comparisons {
             return test.spelled(own.stream()
                     .map(column -> column.delimited() + " " + test.name())
                     .collect(joining(" AND ", "(", ")")));
+        }
+        if (test.name().endsWith("between") && others.size() == 2) {
+            return test.spelled("(%s(%s AND %s))"
+                    .formatted(
+                            test.name().startsWith("not") ? "NOT " : "",
+                            ordered(own, ">=", columnsOf(others.getFirst())),
+                            ordered(own, "<=", columnsOf(others.getLast()))));
         }
         boolean isLongListOfTexts = own.size() * others.size() > LONG_LIST_VALUES
                 && !QUOTED_NUMBER_OR_TIME.matcher(test.sql()).find();

@@ -32,12 +32,17 @@ record ExpressionTranslator(ColumnScope scope) {
                         .typed(ValueType.UNTYPED);
             case NAME -> value.typed(typeOfName(expression.name()));
             case GROUP -> group(value);
-            case CALL -> Functions.translate(value);
+            case CALL -> failingAtDoubtfulTie(Functions.translate(value));
             case CALL_WITH_CLAUSES -> Functions.withClauses(value);
-            case CAST -> operands.size() == 1 ? Casts.translate(value) : value;
+            case CAST -> operands.size() == 1 ? failingAtDoubtfulTie(Casts.translate(value)) : value;
             case OPERATOR -> operator(value, isWantedWhole || scope.isOfCatalog());
             case QUERY, SYNTAX -> value;
         };
+    }
+
+    /** The catalog has no fractions. */
+    private Value failingAtDoubtfulTie(Value value) {
+        return scope.isOfCatalog() ? value : Arithmetic.failingAtDoubtfulTie(value);
     }
 
     private ValueType typeOfName(String name) {

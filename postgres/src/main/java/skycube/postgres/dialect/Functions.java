@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import skycube.postgres.dialect.Expression.Form;
 import skycube.postgres.protocol.PgType;
 
@@ -51,13 +52,21 @@ final class Functions {
             operands.set(0, Value.of(call.source(), call.operands()));
             return withNullForNan(whole.withOperands(operands));
         }
+        if (whole.name().equals("avg") && call.type() == ValueType.INTERVAL) {
+            return Times.meanOfIntervals(call.operand(0), number -> {
+                var operands = new ArrayList<>(whole.operands());
+                operands.set(0, Value.of(call.source(), List.of(number)));
+                return whole.withOperands(operands);
+            });
+        }
         if (!whole.source().hasKeyword("within") || whole.operand(1).operands().isEmpty()) {
             return whole.typed(call.type());
         }
         Value order = whole.operand(1);
         Value sorted = order.operand(0);
         if (!whole.name().equals("percentile_cont")) {
-            return whole.typed(sorted.type());
+            boolean givesSeveral = !call.operands().isEmpty() && call.operand(0).type() == ARRAY;
+            return whole.typed(givesSeveral ? ARRAY : sorted.type());
         }
         // DuckDB would cut the result to the places of a decimal.
         var operands = new ArrayList<>(whole.operands());
@@ -92,6 +101,7 @@ final class Functions {
     private static void addFunctionsOfNumbers() {
         add("abs nullif gcd lcm any all some", call -> call.typed(ValueType.commonTo(call.operands())));
         add("coalesce greatest least", call -> Arithmetic.choice(call, call.operands()));
+        add("log/2", call -> call.typed(ValueType.commonTo(call.operands()) == DUCKDB_ONLY ? DUCKDB_ONLY : INEXACT));
         add("sqrt exp ln log log10 pow power", call -> call.typed(Arithmetic.typeOfRealFunction(call)));
         typed(DOUBLE, "cbrt pi degrees radians sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh");
         typed(WHOLE, "factorial");
@@ -194,7 +204,14 @@ final class Functions {
         typed(BIGINT, "count row_number rank dense_rank regr_count");
         typed(INTEGER, "ntile");
         typed(BOOLEAN, "bool_and bool_or");
-        typed(TEXT, "string_agg");
+        add(
+                "string_agg",
+                call -> call.withOperands(IntStream.range(0, call.operands().size())
+                                .mapToObj(place -> place == 1 && call.operand(1).isNull()
+                                        ? call.operand(1).replacedByText("")
+                                        : call.operand(place))
+                                .toList())
+                        .typed(TEXT));
         typed(
                 DOUBLE,
                 "percent_rank cume_dist covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_sxx regr_sxy regr_syy");
@@ -212,6 +229,9 @@ final class Functions {
                         }));
         add("avg/1 stddev/1 stddev_pop/1 stddev_samp/1 variance/1 var_pop/1 var_samp/1", call -> {
             ValueType type = call.operand(0).type();
+            if (type == ValueType.INTERVAL && call.name().equals("avg")) {
+                return Times.meanOfIntervals(call.operand(0), number -> call.withOperands(List.of(number)));
+            }
             return call.typed(
                     type.isBetween(INTEGER, WHOLE) ? NEAREST_DOUBLE : type == DECIMAL ? INEXACT : type.computedOn());
         });

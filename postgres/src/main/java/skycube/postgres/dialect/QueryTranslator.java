@@ -30,6 +30,10 @@ public final class QueryTranslator {
     private final List<String> clauses = new ArrayList<>();
 
     private final Map<Integer, Value> translated = new HashMap<>();
+
+    /** The present SELECT's columns without an alias, by the names that PostgreSQL gives them. DuckDB names them by their texts. */
+    private final Map<String, Value> byImpliedName = new HashMap<>();
+
     private final ColumnScope definitions;
     private final ColumnScope firstSelect;
     private final SelectedColumns selected = new SelectedColumns();
@@ -92,6 +96,7 @@ public final class QueryTranslator {
     }
 
     private void translateSelect(int start, int end, ColumnScope scope) {
+        byImpliedName.clear();
         for (int place = start; place < end; place++) {
             if (at(place).form() != Form.SYNTAX && isTable(place)) {
                 translateTable(place, scope);
@@ -111,7 +116,7 @@ public final class QueryTranslator {
             }
             if (at(place).form() != Form.SYNTAX && !translated.containsKey(place)) {
                 Value value = new ExpressionTranslator(scope).translate(at(place));
-                translated.put(place, isColumn ? asColumn(value, place, scope) : value);
+                translated.put(place, isColumn ? asColumn(value, place, scope) : orSortedColumn(value, place, scope));
                 if (clauses.get(place).equals("values")) {
                     selected.beginRow();
                     value.operands().forEach(column -> selected.add("", column.type()));
@@ -203,6 +208,9 @@ public final class QueryTranslator {
         Expression name = next.is(Form.SYNTAX, "as") ? at(place + 2) : next.form() == Form.NAME ? next : at(place);
         boolean isNamed = name.form() == Form.NAME || next.is(Form.SYNTAX, "as");
         selected.add(isNamed ? name.name() : "", value.type());
+        if (!isNamed) {
+            impliedNameOf(at(place)).ifPresent(implied -> byImpliedName.putIfAbsent(implied, value));
+        }
         if (isNamed) {
             scope.addOutput(name.name(), value.type());
         } else if (!value.sql().equals(at(place).text())
@@ -211,6 +219,37 @@ public final class QueryTranslator {
             return value.spelled(value.sql().strip() + " AS " + Quoting.identifier(Refusals.quoted(at(place))) + " ");
         }
         return value;
+    }
+
+    /** A cast, a subscript, parentheses and the ELSE of a CASE pass a column's name on. */
+    private static Optional<String> impliedNameOf(Expression column) {
+        List<Expression> operands = column.operands();
+        if (column.form() == Form.NAME) {
+            return Optional.of(column.name());
+        }
+        if (operands.isEmpty()) {
+            return Optional.empty();
+        }
+        if (column.form() == Form.CAST
+                || column.is(Form.OPERATOR, "\\[|collate")
+                || (column.is(Form.GROUP, "\\(") && operands.size() == 1)) {
+            return impliedNameOf(operands.getFirst());
+        }
+        return column.is(Form.GROUP, "case") && column.hasKeyword("else")
+                ? impliedNameOf(operands.getLast())
+                : Optional.empty();
+    }
+
+    /** A bare name in ORDER BY is a selected column before it is one of a table. */
+    private Value orSortedColumn(Value value, int place, ColumnScope scope) {
+        boolean isBareName = clauses.get(place).equals("order")
+                && at(place - 1).is(Form.SYNTAX, "by|,")
+                && at(place).form() == Form.NAME
+                && !at(place).text().contains(".")
+                && !scope.outputs().containsKey(value.name());
+        return isBareName && byImpliedName.get(value.name()) instanceof Value column
+                ? value.spelled(column.delimited())
+                : value;
     }
 
     private Expression at(int place) {

@@ -82,14 +82,15 @@ final class RegularExpression {
 
     /**
      * Whether PostgreSQL's longest match is also RE2's first. That is taken to hold if no alternative can begin like another, no quantifier
-     * is lazy beside others, and no group with a quantifier holds or follows another quantifier. An optional one may, if the pattern ends in $.
+     * is lazy beside others or beside alternatives, and no group with a quantifier holds or follows another quantifier. An optional one may, if the pattern ends in $.
      *
      * @param isRepeated whether all matches are used. The two then differ about empty ones
      */
     boolean matchesSameText(boolean isRepeated) {
         List<String> quantifiers =
                 elements.stream().filter(QUANTIFIER.asMatchPredicate()).toList();
-        if (quantifiers.size() > 1 && quantifiers.stream().anyMatch(each -> each.length() > 1 && each.endsWith("?"))) {
+        if ((quantifiers.size() > 1 || elements.contains("|"))
+                && quantifiers.stream().anyMatch(each -> each.length() > 1 && each.endsWith("?"))) {
             return false;
         }
         boolean isAnchored = !elements.isEmpty() && elements.getLast().equals("$");

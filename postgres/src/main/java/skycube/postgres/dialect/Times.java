@@ -7,6 +7,8 @@ import static skycube.postgres.dialect.ValueType.TIME_OF_DISPUTED_ZONE;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import skycube.postgres.dialect.Expression.Form;
 import skycube.postgres.protocol.PgType;
 import skycube.postgres.protocol.TimeZoneTexts;
@@ -118,6 +120,29 @@ final class Times {
                         && number.operand(1).type().isBetween(DATE, TIMESTAMPTZ)
                 ? number.withOperands(number.operands())
                 : number;
+    }
+
+    /**
+     * DuckDB adds the remainder of its division to a mean of intervals. So this takes the means of their months, days and microseconds, and hands
+     * each fraction down, as PostgreSQL does.
+     *
+     * @param mean gives the call with that number in the interval's place
+     */
+    static Value meanOfIntervals(Value interval, UnaryOperator<Value> mean) {
+        if (mean.apply(interval).source().contains(part -> part.is(Form.SYNTAX, "distinct"))) {
+            throw interval.refused("has no mean of distinct values here; take that of extract(epoch FROM x)");
+        }
+        String months = "(12 * date_part('year', {0}) + date_part('month', {0}))";
+        String days = "(30 * " + months + " + date_part('day', {0}))";
+        List<Value> means = Stream.of(months, days, "epoch_us({0})")
+                .map(number -> mean.apply(interval.wrapped(number)))
+                .toList();
+        return mean.apply(interval)
+                .rewritten(
+                        "(to_months(CAST(trunc({0}) AS INTEGER)) + to_days(CAST(trunc({1}) - 30 * trunc({0}) AS INTEGER))"
+                                + " + to_microseconds(CAST({2} - trunc({1}) * 864e8 AS BIGINT)))",
+                        means)
+                .typed(ValueType.INTERVAL);
     }
 
     private static String unitOf(Value call) {

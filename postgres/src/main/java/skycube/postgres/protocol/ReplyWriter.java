@@ -131,20 +131,29 @@ public final class ReplyWriter {
     }
 
     public void notice(String message) throws IOException {
-        report('N', "NOTICE", "01000", message);
+        report('N', "NOTICE", "01000", message, "");
     }
 
     /** @param isFatal whether the connection ends with it */
     public void error(PostgresError error, boolean isFatal) throws IOException {
-        report('E', isFatal ? "FATAL" : "ERROR", error.state().code(), String.valueOf(error.getMessage()));
+        report(
+                'E',
+                isFatal ? "FATAL" : "ERROR",
+                error.state().code(),
+                String.valueOf(error.getMessage()),
+                error.routine());
         out.flush();
     }
 
-    private void report(char kind, String severity, String code, String message) throws IOException {
+    private void report(char kind, String severity, String code, String message, String routine) throws IOException {
         send(kind, body -> {
-            for (String field : List.of("S" + severity, "V" + severity, "C" + code, "M" + message, "")) {
+            for (String field : List.of("S" + severity, "V" + severity, "C" + code, "M" + message)) {
                 text(field, body);
             }
+            if (!routine.isEmpty()) {
+                text("R" + routine, body);
+            }
+            text("", body);
         });
     }
 
