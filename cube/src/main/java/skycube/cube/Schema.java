@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Column.Field;
 import skycube.cube.Column.Level;
@@ -50,11 +52,23 @@ public record Schema(String table, List<Field> fields, List<Level> levels, Map<S
 
     /** The schema that the cluster was founded with. It is the same at every node, whatever additions that has heard of. */
     public Schema founding() {
+        return atStep(0);
+    }
+
+    /** Each schema that the cluster has had, from the founding one to this. */
+    public Stream<Schema> steps() {
+        int last = added.values().stream().mapToInt(Added::step).max().orElse(0);
+        return Stream.concat(IntStream.range(0, last).mapToObj(this::atStep), Stream.of(this));
+    }
+
+    private Schema atStep(int step) {
+        var addedByThen = new HashMap<>(added);
+        addedByThen.values().removeIf(column -> column.step() > step);
         return numbered(
                 table,
-                fields.stream().filter(field -> !isAdded(field)).toList(),
-                levels.stream().filter(level -> !isAdded(level)).toList(),
-                Map.of());
+                fields.stream().filter(field -> stepOf(field) <= step).toList(),
+                levels.stream().filter(level -> stepOf(level) <= step).toList(),
+                addedByThen);
     }
 
     /** Gives the fields their indexes in that order, and each level the field of its source's name. */

@@ -20,11 +20,26 @@ public final class UnansweredException extends RuntimeException {
         FAILED
     }
 
+    /** What the query's own SQL has to do with it. */
+    public enum Failure {
+        NONE,
+        /** It fails for as long as the window has these rows. */
+        ON_THESE_ROWS,
+        /** The query is suspended for another reason, and is tried again. */
+        SUSPENDED
+    }
+
     private final Reason reason;
+    private final Failure failure;
 
     public UnansweredException(Reason reason, String detail) {
+        this(reason, Failure.NONE, detail);
+    }
+
+    public UnansweredException(Reason reason, Failure failure, String detail) {
         super(detail, null, false, false);
         this.reason = reason;
+        this.failure = failure;
     }
 
     /** The answer that a hub has found. If it has found none, this throws. */
@@ -35,6 +50,10 @@ public final class UnansweredException extends RuntimeException {
             case AnswerReply.Expired(String detail) -> throw new UnansweredException(Reason.EXPIRED, detail);
             case AnswerReply.NotYet(String detail) -> throw new UnansweredException(Reason.NOT_YET, detail);
         };
+    }
+
+    public Failure failure() {
+        return failure;
     }
 
     public Reason reason() {

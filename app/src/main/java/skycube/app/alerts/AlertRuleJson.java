@@ -10,8 +10,8 @@ import skycube.app.http.Problem;
 import skycube.app.topology.ConfigValueReader;
 import skycube.app.topology.Shares;
 import skycube.app.topology.Times;
+import skycube.hub.alerts.Alerting;
 import skycube.hub.alerts.LabelSanitizer;
-import skycube.hub.alerts.SiteAlerts;
 import skycube.wire.AlertRule;
 
 /** The member {@code alert} of a query's definition. */
@@ -59,7 +59,7 @@ public final class AlertRuleJson {
 
     /** @throws Problem unless each row of that query would be an alert with labels of its own */
     public static void requireFits(AlertRule rule, String name, List<String> groupColumns, boolean hidesGroupColumn) {
-        if (SiteAlerts.isName(name)) {
+        if (Alerting.isOwnAlert(name)) {
             throw new Problem(400, name + " is one of the hub's own alerts; give the rule another name");
         }
         if (hidesGroupColumn) {

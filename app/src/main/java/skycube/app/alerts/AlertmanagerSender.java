@@ -31,10 +31,10 @@ import skycube.app.topology.AlertmanagerUrl;
 import skycube.cube.Now;
 import skycube.cube.SpillChecks;
 import skycube.hub.alerts.AlertOutbox;
+import skycube.hub.alerts.Alerting;
 import skycube.hub.alerts.AlertmanagerListing;
 import skycube.hub.alerts.AlertmanagerNotice;
 import skycube.hub.alerts.LabelSanitizer;
-import skycube.hub.alerts.SiteAlerts;
 
 /** Posts what the {@link AlertOutbox} has for one Alertmanager, by its API v2. One request is under way at a time, so none overtakes another. */
 final class AlertmanagerSender implements Runnable {
@@ -233,7 +233,7 @@ final class AlertmanagerSender implements Runnable {
                     .putPOJO("annotations", notice.annotations())
                     .put("startsAt", Instant.ofEpochMilli(notice.startsAt()).toString())
                     .put("endsAt", Instant.ofEpochMilli(notice.endsAt()).toString())
-                    .put("generatorURL", hub + "/console/" + (SiteAlerts.isName(name) ? "" : "#query=" + name));
+                    .put("generatorURL", hub + "/console/" + (Alerting.isOwnAlert(name) ? "" : "#query=" + name));
         }
         return alerts;
     }

@@ -1,18 +1,22 @@
 package skycube.app.alerts;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteShares;
 import skycube.outer.cut.RowLocations;
 import skycube.outer.hub.CompiledQuery;
@@ -26,7 +30,8 @@ public record HubAnswerFeed(
         Hub hub,
         Streams streams,
         Predicate<QueryDefinition> hasUpperLimit,
-        Function<QueryDefinition, RowLocations> locations)
+        Function<QueryDefinition, RowLocations> locations,
+        Function<QueryDefinition, Optional<QuerySuspension>> outerFailures)
         implements AnswerFeed {
     /** As {@link Hub#follow}. */
     public interface Streams {
@@ -40,11 +45,12 @@ public record HubAnswerFeed(
                 hub,
                 Hub::follow,
                 query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit(),
-                query -> CompiledQuery.of(hub.schema(), query).locations());
+                query -> CompiledQuery.of(hub.schema(), query).locations(),
+                _ -> Optional.empty());
     }
 
     public HubAnswerFeed(Hub hub, StandingAnswerService standing) {
-        this(hub, standing::follow, standing::hasUpperLimit, standing::locationsOf);
+        this(hub, standing::follow, standing::hasUpperLimit, standing::locationsOf, standing::failuresOf);
     }
 
     @Override
@@ -106,6 +112,26 @@ public record HubAnswerFeed(
         // Another site's row could take the place of one that is there for want of records.
         return new Shape(
                 compiled.cut().keyNames(), waitsForAll, waitsForAll && rows.relatesRows() ? Map.of() : rows.columns());
+    }
+
+    @Override
+    public Optional<String> failureOf(String name, Now now) {
+        long time = hub.time(now);
+        return hub.query(name)
+                .flatMap(query -> Stream.concat(
+                                query
+                                        .suspension()
+                                        .filter(why ->
+                                                why.isCurrent(query.definition().windows(), time))
+                                        .stream(),
+                                hub.historyOf(query.definition()).periods().stream()
+                                        .map(DefinitionPeriod::definition)
+                                        .flatMap(definition -> outerFailures
+                                                .apply(definition)
+                                                .filter(why -> why.isCurrent(definition.windows(), time))
+                                                .stream()))
+                        .map(QuerySuspension::reason)
+                        .findFirst());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package skycube.app.hub;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -14,12 +14,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.http.Problem;
 import skycube.hub.model.LookupIndex;
+import skycube.hub.model.LookupUpload;
 import skycube.hub.model.QueryRequest;
 import skycube.outer.ReaderScope;
+import skycube.outer.UnansweredException;
+import skycube.outer.hub.QueryDependencies;
 import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
 
@@ -31,14 +35,16 @@ final class LatestLookupRenewer {
     private static final Logger LOG = LoggerFactory.getLogger(LatestLookupRenewer.class);
     private static final long CHECK_SECONDS = 5;
 
+    /** What decides whether a query can be renewed: the ids of the lookups' uploads, and of the definitions that read its answers. */
+    private record Attempt(List<Long> uploads, List<Long> readers) {}
+
     private final HubCaller hubCaller;
     private final QueryHandlers queries;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("latest-lookups").daemon().factory());
 
-    /** By the id of each definition that does not fit the new version, the lookups with which that was tried. */
-    private final Cache<Long, LookupIndex> refused =
-            Caffeine.newBuilder().weakValues().build();
+    /** By the id of each definition that does not fit the new version, or whose readers would not, the attempt that showed it. */
+    private final Map<Long, Attempt> refused = new ConcurrentHashMap<>();
 
     private Set<Long> wereOutdated = Set.of();
 
@@ -67,31 +73,57 @@ final class LatestLookupRenewer {
         LookupIndex lookups = hubCaller.hub().lookups();
         List<Map.Entry<String, QueryDefinition>> outdated = hubCaller.hub().definitions().entrySet().stream()
                 .filter(query -> query.getValue().options().followsLookups() && lookups.hasOutdated(query.getValue()))
-                .filter(query ->
-                        !lookups.equals(refused.getIfPresent(query.getValue().id())))
                 .toList();
+        Set<Long> ids = outdated.stream().map(query -> query.getValue().id()).collect(Collectors.toSet());
+        refused.keySet().retainAll(ids);
         var replies = new ArrayList<CompletableFuture<?>>();
         for (var query : outdated) {
-            try {
-                if (isDue.test(query.getValue().id())) {
-                    replies.add(replace(query.getKey(), query.getValue()));
-                }
-            } catch (RuntimeException | InterruptedException e) {
-                if (e instanceof SqlException || (e instanceof Problem problem && problem.status() == 400)) {
-                    refused.put(query.getValue().id(), lookups);
-                }
-                LOG.warn("The query {} keeps the old version of a lookup: {}", query.getKey(), e.getMessage());
+            long id = query.getValue().id();
+            Attempt attempt = attemptOn(query.getValue(), lookups);
+            if (isDue.test(id) && !attempt.equals(refused.get(id))) {
+                replies.add(replace(query.getKey(), query.getValue()).exceptionally(failure -> {
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (isRefusal(cause)) {
+                        refused.put(id, attempt);
+                    }
+                    LOG.warn(
+                            "The query {} keeps the old version of a lookup: {}",
+                            query.getKey(),
+                            String.valueOf(cause));
+                    return null;
+                }));
             }
         }
-        wereOutdated = outdated.stream().map(query -> query.getValue().id()).collect(Collectors.toSet());
-        replies.forEach(reply -> reply.exceptionally(_ -> null).join());
+        wereOutdated = ids;
+        replies.forEach(CompletableFuture::join);
+    }
+
+    private Attempt attemptOn(QueryDefinition query, LookupIndex lookups) {
+        return new Attempt(
+                lookups.current().stream().map(LookupUpload::id).toList(),
+                hubCaller
+                        .hub()
+                        .histories()
+                        .readersOf(query.queryId())
+                        .map(QueryDefinition::id)
+                        .toList());
+    }
+
+    private static boolean isRefusal(@Nullable Throwable failure) {
+        return failure instanceof SqlException
+                || (failure instanceof Problem problem && problem.status() == 400)
+                || (failure instanceof UnansweredException e && e.reason() == UnansweredException.Reason.CONFLICT);
     }
 
     /** It replaces nothing if somebody has edited the query meanwhile. */
-    private CompletableFuture<?> replace(String name, QueryDefinition query) throws InterruptedException {
-        QueryRequest same = QueryRequest.repeating(name, query);
-        QueryRequest request =
-                same.withCut(queries.prepare(same, ReaderScope.EVERYTHING, true).stored());
-        return hubCaller.ask((hub, now) -> hub.renew(request, query, now));
+    private CompletableFuture<?> replace(String name, QueryDefinition query) {
+        try {
+            QueryRequest same = QueryRequest.repeating(name, query);
+            QueryRequest request = same.withCut(
+                    queries.prepare(same, ReaderScope.EVERYTHING, true).stored());
+            return new QueryDependencies(hubCaller, queries.standing()).renew(request, query);
+        } catch (RuntimeException | InterruptedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 }

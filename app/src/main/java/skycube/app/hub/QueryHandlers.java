@@ -297,19 +297,29 @@ record QueryHandlers(
         if (scope.isLimited() && request.alert().isPresent()) {
             throw new Problem(403, "an alert pages the cluster's operators, so it needs a token without a condition");
         }
-        // A token's condition may have changed since its query was cut, so such a token never gets the earlier cut.
-        StandingAnswerService.Prepared prepared = !scope.isLimited()
-                        && hubCaller.hub().definitions().get(request.name()) instanceof QueryDefinition holder
-                        && holder.owner().equals(request.owner())
-                        && holder.sql().equals(request.sql())
-                        && holder.options().isShared() == request.options().isShared()
-                        && !(replaces && hasOutdatedLookup(holder))
-                ? standing.preparedAs(holder)
-                : standing.prepare(request.sql(), scope, request.options().isShared());
+        StandingAnswerService.Prepared prepared = cut(request, scope, replaces);
         request.alert()
                 .ifPresent(rule -> AlertRuleJson.requireFits(
                         rule, request.name(), prepared.cut().keyNames(), prepared.hidesGroupColumn()));
         return prepared;
+    }
+
+    /** The text that a query has already keeps its meaning. */
+    private StandingAnswerService.Prepared cut(QueryRequest request, ReaderScope scope, boolean replaces)
+            throws InterruptedException {
+        boolean isShared = request.options().isShared();
+        if (!(hubCaller.hub().definitions().get(request.name()) instanceof QueryDefinition holder)
+                || !holder.sql().equals(request.sql())
+                || !scope.includes(holder)) {
+            return standing.prepare(request.sql(), scope, isShared);
+        }
+        // A token's condition may have changed since its query was cut, so such a token never gets the earlier cut.
+        boolean keepsCut = !scope.isLimited()
+                && holder.owner().equals(request.owner())
+                && holder.options().isShared() == isShared
+                && !(replaces
+                        && (hasOutdatedLookup(holder) || new QueryDependencies(hubCaller, standing).isUnfit(holder)));
+        return keepsCut ? standing.preparedAs(holder) : standing.prepareAgain(holder, scope, isShared);
     }
 
     private boolean hasOutdatedLookup(QueryDefinition query) {

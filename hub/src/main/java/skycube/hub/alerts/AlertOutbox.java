@@ -1,5 +1,7 @@
 package skycube.hub.alerts;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
@@ -28,6 +31,8 @@ import skycube.cube.Now;
  * both a site and the other hub, it renews what that hub may have resolved only as often as the lease needs, and ends a page
  * only once that hub has stopped renewing it. Before it renews or ends a page on which the other hub may be ahead, the sender
  * reads what the Alertmanager holds.
+ *
+ * <p>A page that no Alertmanager has taken outlives its alert, and is sent as firing once one answers.
  */
 public final class AlertOutbox {
     /** An Alertmanager ends an alert by itself only after hearing nothing of it for this long. */
@@ -47,6 +52,16 @@ public final class AlertOutbox {
     /** A hub for which an alert is true renews its page within this time, even if its answers are 15 s old. */
     private static final long LONGEST_RENEWAL_GAP_MILLIS = 2 * RENEW_MILLIS;
 
+    /** A page that no Alertmanager has taken waits this long for one, even if its alert is resolved. */
+    private static final long LONGEST_WAIT_MILLIS = 86_400_000;
+
+    /** A page that has waited for longer than this lasts {@link #LATE_PAGE_MILLIS} from its delivery. */
+    private static final long SHORT_WAIT_MILLIS = 5_000;
+
+    /** While the outbox has more pages than this, of about 1 kB each, only a few of each owner wait after their alerts. */
+    private static final int MANY_PAGES = 10_000;
+
+    private static final int FEW_WAITING = 10;
     private static final int BATCH = 64;
 
     /**
@@ -104,8 +119,8 @@ public final class AlertOutbox {
         for (Alert alert : alerts) {
             if (alert.state() == Alert.State.FIRING) {
                 boolean isLate = alert.trueUntil() < now.elapsed() + timeOffset;
-                FiredAlert firedAlert =
-                        fire(owner, alert, now.elapsed() + (isLate ? Math.min(windowMillis, LATE_PAGE_MILLIS) : 0));
+                FiredAlert firedAlert = fire(
+                        owner, alert, now.elapsed() + (isLate ? Math.min(windowMillis, LATE_PAGE_MILLIS) : 0), now);
                 firedAlert.resolvableAt = alert.trueUntil() + slideMillis;
                 receivers.forEach(receiver -> receiver.onStillTrue(firedAlert, firedAlert.resolvableAt - timeOffset));
                 kept.add(firedAlert);
@@ -121,6 +136,44 @@ public final class AlertOutbox {
                         new Resolution(Math.max(now.elapsed(), firedAlert.lastsUntil), !gracePeriod.isOver(now)));
             }
         }
+        limitWaiting(owner, firedAlerts.size() > MANY_PAGES ? FEW_WAITING : RuleState.MAX_ALERTS);
+    }
+
+    /** Of the owner's pages whose alerts are resolved, only so many of the oldest still wait for an Alertmanager. */
+    synchronized void limitWaiting(String owner, int most) {
+        resolvedAndWaiting(owner).skip(most).forEach(page -> page.waitsSince = OptionalLong.empty());
+    }
+
+    /**
+     * A page whose alert is resolved need not wait if the other hub has delivered its own. It still ends late enough not to cut that one short.
+     *
+     * @param twinPresentSince a hub that came later than an alert may have left it to this one
+     * @param hasDelivered says whether that hub has delivered the pages of the window with an end, for some sites
+     */
+    synchronized void onTwinDelivered(
+            String owner, long twinPresentSince, BiPredicate<Long, Set<String>> hasDelivered, Now now) {
+        resolvedAndWaiting(owner).forEach(page -> {
+            long resolvedAt = requireNonNull(resolutions.get(page)).at + timeOffset;
+            if (twinPresentSince < page.alert.since()
+                    && hasDelivered.test(Math.min(page.alert.trueUntil(), resolvedAt), page.alert.sites())) {
+                page.isLeftToTwin = true;
+                stopWaiting(page, now.elapsed());
+            }
+        });
+    }
+
+    private Stream<FiredAlert> resolvedAndWaiting(String owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream()
+                .filter(page -> page.waitsSince.isPresent() && resolutions.containsKey(page));
+    }
+
+    private void stopWaiting(FiredAlert page, long deliveredAt) {
+        if (deliveredAt - page.waitsSince.orElse(deliveredAt) > SHORT_WAIT_MILLIS) {
+            page.lastsUntil = Math.max(page.lastsUntil, deliveredAt + LATE_PAGE_MILLIS);
+            resolutions.computeIfPresent(
+                    page, (_, old) -> new Resolution(Math.max(old.at, page.lastsUntil), old.wasBehind));
+        }
+        page.waitsSince = OptionalLong.empty();
     }
 
     /** Of the owner's pages, exactly those with these labels are not renewed for now. */
@@ -156,7 +209,8 @@ public final class AlertOutbox {
                 .take(
                         BATCH,
                         renewUpTo,
-                        firedAlert -> firedAlert.isWithheld || resolutions.containsKey(firedAlert),
+                        firedAlert -> firedAlert.isWithheld
+                                || (resolutions.containsKey(firedAlert) && firedAlert.waitsSince.isEmpty()),
                         firedAlert -> firedAlert.mayBeOver(time, reach.onlyTwinMayHear()),
                         now)
                 .stream()
@@ -215,7 +269,10 @@ public final class AlertOutbox {
 
     public synchronized void onDelivered(int receiver) {
         receivers.get(receiver).onDelivered().forEach(this::forgetIfDone);
-        receivers.get(receiver).repeated().forEach(this::noteDelivery);
+        receivers.get(receiver).repeated().forEach(page -> {
+            stopWaiting(page, receivers.get(receiver).takenAt());
+            noteDelivery(page);
+        });
     }
 
     private void noteDelivery(FiredAlert firedAlert) {
@@ -278,6 +335,7 @@ public final class AlertOutbox {
             restored.put(firedAlert, deliveries);
             if (count == receivers.size() && deliveries.stream().allMatch(PageDelivery.NONE::equals)) {
                 restoredNews.add(firedAlert);
+                beginWait(firedAlert, now);
             }
         }
         restored.forEach((firedAlert, deliveries) -> {
@@ -323,7 +381,7 @@ public final class AlertOutbox {
         return count == receivers.size() ? deliveries : Collections.nCopies(receivers.size(), PageDelivery.NONE);
     }
 
-    private FiredAlert fire(String owner, Alert alert, long lastsUntil) {
+    private FiredAlert fire(String owner, Alert alert, long lastsUntil, Now now) {
         FiredAlert known = firedAlerts.get(alert.labels());
         FiredAlert firedAlert = known != null ? known : new FiredAlert(owner, alert);
         if (known == null || !known.owner.equals(owner)) {
@@ -335,13 +393,24 @@ public final class AlertOutbox {
         }
         // The other hub may have ended a page whose end this one has held back.
         boolean mayHaveEnded = resolutions.remove(firedAlert) instanceof Resolution undone && undone.wasBehind;
-        if (known == null || known.isEnded || mayHaveEnded) {
+        if (known == null || known.isEnded || known.isLeftToTwin) {
+            beginWait(firedAlert, now);
+        }
+        if (known == null || known.isEnded || known.isLeftToTwin || mayHaveEnded) {
             firedAlert.lastsUntil = lastsUntil;
+            firedAlert.isLeftToTwin = false;
             firedAlert.isEnded = false;
             receivers.forEach(receiver -> receiver.onFired(firedAlert));
         }
         firedAlert.alert = alert;
         return firedAlert;
+    }
+
+    /** If a hub reaches no Alertmanager, nor the other hub, the sites that it misses may be well. */
+    private void beginWait(FiredAlert page, Now now) {
+        boolean mayBeOwnFault =
+                SiteAlerts.isName(page.owner) && !reach.onlyTwinMayHear().isEmpty();
+        page.waitsSince = receivers.isEmpty() || mayBeOwnFault ? OptionalLong.empty() : OptionalLong.of(now.elapsed());
     }
 
     private void endResolved(Now now) {
@@ -355,11 +424,13 @@ public final class AlertOutbox {
             FiredAlert firedAlert = entry.getKey();
             Resolution resolution = entry.getValue();
             if (now.since(resolution.at) < END_DELAY_MILLIS
+                    || (firedAlert.waitsSince.isPresent() && now.since(resolution.at) < LONGEST_WAIT_MILLIS)
                     || mayFireAtTwin(firedAlert, resolution, now)
                     || (resolution.wasBehind && hasSuccessor(firedAlert))) {
                 return false;
             }
             firedAlert.isEnded = true;
+            firedAlert.waitsSince = OptionalLong.empty();
             firedAlert.endedAt = resolution.at + timeOffset;
             receivers.forEach(receiver -> receiver.onEnded(firedAlert));
             forgetIfDone(firedAlert);

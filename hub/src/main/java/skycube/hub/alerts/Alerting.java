@@ -26,7 +26,7 @@ import skycube.hub.model.Store;
 import skycube.wire.QueryDefinition;
 
 /**
- * A hub's alerts. It keeps a {@link RuleRunner} for each query that has a rule, and raises the {@link SiteAlerts}. The hub's thread
+ * A hub's alerts. It keeps a {@link RuleRunner} for each query that has a rule, and raises the {@link SiteAlerts} and {@link RuleFailureAlerts}. The hub's thread
  * calls {@link #poll} a few times a second; any thread may read.
  */
 public final class Alerting {
@@ -47,6 +47,7 @@ public final class Alerting {
     private final RuleRunner.Parts parts;
     private final HubReturnDetector returnDetector = new HubReturnDetector();
     private final DeferredTasks deferred;
+    private final RuleFailureAlerts failures;
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
@@ -89,7 +90,13 @@ public final class Alerting {
         restoredProgress = parts.store().loadProgress();
         restoredProgress.keySet().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
         restoredOwners.putAll(parts.store().storedRules());
-        restoredOwners.keySet().removeIf(SiteAlerts::isName);
+        restoredOwners.keySet().removeIf(Alerting::isOwnAlert);
+        failures = new RuleFailureAlerts(parts.outbox().firingOf(RuleFailureAlerts.NAME));
+    }
+
+    /** Whether that is the name of an alert which a hub raises without a rule. */
+    public static boolean isOwnAlert(String name) {
+        return SiteAlerts.isName(name) || name.equals(RuleFailureAlerts.NAME);
     }
 
     public AlertOutbox outbox() {
@@ -122,7 +129,9 @@ public final class Alerting {
         readQueries(feed.queries());
         readTwinJudged(feed.takeTwinJudged());
         if (isStatusDue) {
+            checkRules(now);
             takeBackFromTwin();
+            runners.values().forEach(runner -> runner.leavePagesToTwin(now));
             savePages();
             reportJudged();
         }
@@ -152,9 +161,19 @@ public final class Alerting {
             String name = kind.alertName();
             List<Alert> firing = kind.firing(
                     parts.outbox().firingOf(name), status.sites(), returnDetector.hasJustReturned(now), time);
-            parts.outbox().setFiring(name, firing, now);
-            parts.index().put(name, new RuleAlerts(name, firing, 0, List.of()), 0, Long.MAX_VALUE);
+            publishOwn(name, firing, now);
         }
+    }
+
+    private void checkRules(Now now) {
+        List<String> rules = runners.values().stream().map(RuleRunner::name).toList();
+        publishOwn(
+                RuleFailureAlerts.NAME, failures.check(rules, rule -> feed.failureOf(rule, now), feed.time(now)), now);
+    }
+
+    private void publishOwn(String name, List<Alert> firing, Now now) {
+        parts.outbox().setFiring(name, firing, now);
+        parts.index().put(name, new RuleAlerts(name, firing, 0, List.of()), 0, Long.MAX_VALUE);
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the entries would be a sweep in every turn.

@@ -109,6 +109,11 @@ final class AlertmanagerQueue {
         return leases.get(firedAlert) instanceof Lease lease && lease.deliveredAt != Now.LONG_AGO;
     }
 
+    /** When the last {@link #take} was, in elapsed time. */
+    long takenAt() {
+        return takenAt;
+    }
+
     int backlog() {
         return news.size();
     }
@@ -124,7 +129,10 @@ final class AlertmanagerQueue {
         underWay.clear();
         takenAt = now.elapsed();
         while (underWay.size() < most && !news.isEmpty()) {
-            send(news.removeFirst(), now);
+            FiredAlert firedAlert = news.removeFirst();
+            if (firedAlert.isEnded || !firedAlert.isLeftToTwin) {
+                send(firedAlert, now);
+            }
         }
         while (underWay.size() < most
                 && !leases.isEmpty()

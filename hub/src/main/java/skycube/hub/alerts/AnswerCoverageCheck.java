@@ -50,6 +50,10 @@ final class AnswerCoverageCheck {
                         .allMatch(site -> site.complete() || answer.missing().contains(site.site()));
     }
 
+    Rule rule() {
+        return rule;
+    }
+
     long end() {
         return answer.window().end();
     }
@@ -142,7 +146,7 @@ final class AnswerCoverageCheck {
                 .orElseGet(() -> List.of(ofAllSites()));
     }
 
-    private RowCoverage ofAllSites() {
+    RowCoverage ofAllSites() {
         if (ofAllSites == null) {
             var all = new RowCoverage(this);
             answer.sites().forEach(all::add);

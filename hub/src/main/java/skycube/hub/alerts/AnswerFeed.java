@@ -2,6 +2,7 @@ package skycube.hub.alerts;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import skycube.cube.Column;
@@ -64,6 +65,9 @@ public interface AnswerFeed {
 
     /** All definitions of that one's query. Any thread may ask. */
     QueryHistory historyOf(QueryDefinition query);
+
+    /** Why the query of that name lacks the answer of an open window or of one that has just ended, if it does. */
+    Optional<String> failureOf(String name, Now now);
 
     /** Any thread may call it. */
     Shape shapeOf(QueryDefinition query);

@@ -2,6 +2,7 @@ package skycube.hub.alerts;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.WindowSeries;
@@ -21,19 +22,16 @@ final class AnswerInbox {
      */
     private static final int MAX_LARGE_FINALS = 2;
 
-    /** The answers, by the ends of their windows. */
+    /** The answers, by the starts of their windows. */
     private final TreeMap<Long, Answer> waiting = new TreeMap<>();
-    /** The end of the window that was taken last. */
+    /** The start of the window that was taken last. */
     private long takenUpTo = Long.MIN_VALUE;
 
-    private WindowSeries windows;
+    private final LongFunction<WindowSeries> windowsAt;
 
-    AnswerInbox(WindowSeries windows) {
-        this.windows = windows;
-    }
-
-    void setWindows(WindowSeries next) {
-        windows = next;
+    /** @param windowsAt gives the windows of the definition that has a start */
+    AnswerInbox(LongFunction<WindowSeries> windowsAt) {
+        this.windowsAt = windowsAt;
     }
 
     static boolean isLarge(Answer answer) {
@@ -41,22 +39,20 @@ final class AnswerInbox {
     }
 
     void add(Answer answer) {
-        waiting.put(answer.window().end(), answer);
+        waiting.put(answer.window().start(), answer);
         if (answer.isFinal() && isLarge(answer)) {
             List<Answer> largeFinals = waiting.values().stream()
                     .filter(each -> each.isFinal() && isLarge(each))
                     .toList();
             if (largeFinals.size() > MAX_LARGE_FINALS) {
-                waiting.remove(largeFinals.getFirst().window().end());
+                waiting.remove(largeFinals.getFirst().window().start());
             }
         }
     }
 
     /** It is the greatest long if none waits. */
     long oldestStart() {
-        return waiting.isEmpty()
-                ? Long.MAX_VALUE
-                : waiting.firstEntry().getValue().window().start();
+        return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstKey();
     }
 
     /** Windows take turns from the oldest to the newest, so one that is revised often keeps no other waiting. */
@@ -68,23 +64,25 @@ final class AnswerInbox {
                 .orElse(null);
     }
 
-    /** From when the oldest answer may be judged. It is the greatest long if none waits. */
+    /** From when some answer may be judged. It is the greatest long if none waits. */
     long nextDueAt() {
-        return waiting.isEmpty() ? Long.MAX_VALUE : dueAt(waiting.firstEntry().getValue());
+        long earliest = Long.MAX_VALUE;
+        for (var answers = waiting.values().iterator(); earliest != Long.MIN_VALUE && answers.hasNext(); ) {
+            earliest = Math.min(earliest, dueAt(answers.next()));
+        }
+        return earliest;
     }
 
-    /** A window is due once the one before it has ended. Sites that have sealed it know that better than this hub's clock. */
+    /** A window is due once it lacks one slide at most. Sites that have sealed it know that better than this hub's clock. */
     private long dueAt(Answer answer) {
-        boolean isDueAnyway = windows.slide() == windows.length()
-                || answer.window().start() <= windows.first()
-                || answer.isFinal()
-                || AnswerCoverageCheck.isSealed(answer);
+        WindowSeries windows = windowsAt.apply(answer.window().start());
+        boolean isDueAnyway = !windows.overlaps() || answer.isFinal() || AnswerCoverageCheck.isSealed(answer);
         return isDueAnyway ? Long.MIN_VALUE : answer.window().end() - windows.slide();
     }
 
     /** Removes the answer that {@link #peek} gave, or a later revision of it, and returns that. */
     Answer take(Answer peeked) {
-        takenUpTo = peeked.window().end();
+        takenUpTo = peeked.window().start();
         Answer newest = waiting.remove(takenUpTo);
         if (waiting.isEmpty()) {
             takenUpTo = Long.MIN_VALUE;

@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.Collections;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,12 @@ final class FiredAlert {
 
     /** Whether the other hub has probably ended it, so that a renewal would page again. */
     boolean isWithheld;
+
+    /** The elapsed time since which it has waited for some Alertmanager to take it. It is empty once one has, or if none need. */
+    OptionalLong waitsSince = OptionalLong.empty();
+
+    /** Whether it was resolved before any Alertmanager took it, and the other hub has delivered the pages of its windows. */
+    boolean isLeftToTwin;
 
     /** The elapsed time before which it is not resolved. */
     long lastsUntil = Long.MIN_VALUE;

@@ -1,6 +1,7 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -9,7 +10,7 @@ import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.alerts.TrueWindowRuns.Run;
 
 /**
- * The alert of one group of one rule. Windows are known by their ends, and come in any order.
+ * The alert with one set of labels, whichever definitions of its rule give those. Windows are known by their ends, and come in any order.
  *
  * <p>It fires once a run of windows that surely have the row has outlasted the rule's wait. A window that proves the row absent ends
  * all that came up to it, so later windows must outlast the wait by themselves. An alert that ends without having fired is no
@@ -20,10 +21,13 @@ final class GroupAlert {
 
     private static final String MISSING_SITES = "missing_sites";
 
-    private final Rule rule;
+    /** The rule of the newest window that has surely had the row, or else of the first to list it, and the row's group under that rule. */
+    private Rule rule;
+
+    private List<String> group;
     private final SortedMap<String, String> labels;
     private final boolean isFirstOfGroup;
-    private final TrueWindowRuns runs;
+    private final RunsOfEachRhythm runs = new RunsOfEachRhythm();
     private SortedMap<String, String> values = new TreeMap<>();
     private long since;
     /** The newest window that has listed the row, and whether that was with a doubt. */
@@ -51,7 +55,7 @@ final class GroupAlert {
         this.rule = rule;
         labels = rule.labelsOf(group);
         isFirstOfGroup = group.size() == rule.shape().groupColumns().size();
-        runs = new TrueWindowRuns(rule.windows().slide());
+        this.group = group;
         since = time;
     }
 
@@ -62,9 +66,14 @@ final class GroupAlert {
         lastTrueIn = stored.lastTrueIn();
         listedIn = lastTrueIn;
         firedIn = stored.hasFired() ? lastTrueIn : NONE;
-        runs.restore(since, lastTrueIn);
-        runs.doubtOpenWith(lastTrueIn, rule.windows().length());
+        runs.of(rule).restore(since, lastTrueIn);
+        runs.of(rule).doubtOpenWith(lastTrueIn, rule.windows().length());
         onHubReturned();
+    }
+
+    /** Its group in the answers that this rule judges. It is empty if none of their rows can have its labels. */
+    Optional<List<String>> groupUnder(Rule other) {
+        return other.translate(group, rule);
     }
 
     /** False if its row has a number, since another has the same group columns. */
@@ -106,7 +115,8 @@ final class GroupAlert {
 
     /** Whether that site keeps it firing, although the newest ended window up to that one has not had its row. */
     boolean isHeldBy(String site, AnswerCoverageCheck window) {
-        long ended = window.end() - (window.hasEnded() ? 0 : rule.windows().slide());
+        long ended =
+                window.end() - (window.hasEnded() ? 0 : window.rule().windows().slide());
         return isFiring() && lastTrueIn < ended && holders.contains(site);
     }
 
@@ -122,14 +132,16 @@ final class GroupAlert {
             noteMissing(sites);
         }
         if (!row.isSure()) {
-            runs.onDoubt(window.end());
+            runs.of(window.rule()).onDoubt(window.end());
             return;
         }
-        runs.onTrue(window.end(), time);
+        runs.of(window.rule()).onTrue(window.end(), time);
         missedUpTo = window.isMissed() ? Math.max(missedUpTo, window.end()) : missedUpTo;
         if (window.end() >= lastTrueIn) {
             holders = sites.holdersAfter(needsProof() ? holders : Set.of());
             lastTrueIn = window.end();
+            group = groupUnder(window.rule()).orElseThrow();
+            rule = window.rule();
             awaitsNewWindow = window.isMissed();
         }
         clearedIn = window.end() == clearedIn ? NONE : clearedIn;
@@ -141,12 +153,14 @@ final class GroupAlert {
             noteMissing(sites);
         }
         if (window.hidesRows()) {
-            runs.onDoubt(window.end());
+            runs.of(window.rule()).onDoubt(window.end());
         } else {
-            runs.onAbsent(window.end(), time);
+            runs.of(window.rule()).onAbsent(window.end(), time);
         }
         if (needsProof()) {
-            clearedIn = sites.provesAbsenceAt(holders, trueFrom()) ? Math.max(clearedIn, window.end()) : clearedIn;
+            boolean isOver =
+                    sites.provesAbsenceAt(holders, trueFrom()) && runs.onProvedAbsent(window.rule(), window.end());
+            clearedIn = isOver ? Math.max(clearedIn, window.end()) : clearedIn;
         } else if (window.end() == listedIn || (window.end() > listedIn && window.isSettled())) {
             listedIn = NONE;
         }
@@ -188,8 +202,8 @@ final class GroupAlert {
     }
 
     void fireIfDue(long time) {
-        if (!isFiring() && needsProof() && runs.around(lastTrueIn) instanceof Run newest) {
-            since = newest.since();
+        if (!isFiring() && needsProof()) {
+            since = runs.around(lastTrueIn).map(Run::since).orElse(since);
         }
         for (Run run : runs.sureRuns()) {
             if ((isFiring() || mayRaise(run)) && run.outlasts(rule.settings().forMillis()) <= time) {
@@ -209,7 +223,7 @@ final class GroupAlert {
         return new Alert(labels, state, annotations, since, isFiring() ? firedIn : lastTrueIn, holders);
     }
 
-    StoredRuleState.Entry toStored(List<String> group) {
+    StoredRuleState.Entry toStored() {
         return new StoredRuleState.Entry(group, holders, since, lastTrueIn, isFiring(), values);
     }
 
@@ -217,12 +231,13 @@ final class GroupAlert {
     private long trueFrom() {
         long slide = rule.windows().slide();
         long first = lastTrueIn - Math.max(0, lastTrueIn - since) / slide * slide;
-        return Math.min(first, runs.around(lastTrueIn) instanceof Run run ? run.first() : first)
+        return Math.min(first, runs.around(lastTrueIn).map(Run::first).orElse(first))
                 - rule.windows().length();
     }
 
     private void noteMissing(RowCoverage sites) {
-        if (rule.settings().tolerateMissing() > 0 && !sites.missing().isEmpty()) {
+        if (sites.window().rule().settings().tolerateMissing() > 0
+                && !sites.missing().isEmpty()) {
             values = new TreeMap<>(values);
             values.put(MISSING_SITES, String.join(", ", sites.missing()));
         }

@@ -3,6 +3,7 @@ package skycube.hub.alerts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
@@ -29,8 +30,9 @@ final class ResolvedGroups {
         return resolvedBy.size();
     }
 
-    boolean mayRaise(List<String> group, long windowEnd) {
-        return windowEnd > newest || (windowEnd > floor && windowEnd > resolvedBy.getOrDefault(digest(group), floor));
+    boolean mayRaise(Supplier<List<String>> group, long windowEnd) {
+        return windowEnd > newest
+                || (windowEnd > floor && windowEnd > resolvedBy.getOrDefault(digest(group.get()), floor));
     }
 
     void add(List<String> group, long windowEnd) {

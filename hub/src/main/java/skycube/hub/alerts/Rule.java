@@ -1,6 +1,9 @@
 package skycube.hub.alerts;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.Column;
@@ -8,13 +11,51 @@ import skycube.cube.WindowSeries;
 import skycube.wire.AlertRule;
 
 /**
- * What decides the alerts of one query.
+ * What decides the alerts of the windows that have one definition of a query.
  *
  * @param name the query's, which is the label {@code alertname}
+ * @param windows {@linkplain RuleHistory#windowsUpTo with those of the earlier definitions} that have the same rhythm
  * @param createdAt windows that had ended by then raise no alert
+ * @param earlierEnd the last end of the query's windows that began before these, or else the least long
  */
-record Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
+record Rule(
+        String name,
+        AlertRule settings,
+        AnswerFeed.Shape shape,
+        WindowSeries windows,
+        long createdAt,
+        long earlierEnd) {
     private static final String ROW_NUMBER = "row";
+
+    /** That of a query whose windows have always had that rhythm. */
+    Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
+        this(name, settings, shape, windows, createdAt, Long.MIN_VALUE);
+    }
+
+    /** Whether those can be the texts of one of its groups, as {@link #labelsOf} takes them. */
+    boolean canHave(List<String> group) {
+        int width = shape.groupColumns().size();
+        return group.size() == width
+                || (group.size() == width + 1 && group.getLast().matches("[2-9]|[1-9][0-9]{1,8}"));
+    }
+
+    /** The group to which this rule gives the labels that the other gives that group. It is empty if there can be none. */
+    Optional<List<String>> translate(List<String> group, Rule other) {
+        if (shape.groupColumns().equals(other.shape.groupColumns())
+                && settings.labels().equals(other.settings.labels())) {
+            return Optional.of(group);
+        }
+        SortedMap<String, String> labels = other.labelsOf(group);
+        var rest = new TreeMap<>(labels);
+        rest.keySet().removeAll(settings.labels().keySet());
+        rest.remove(LabelSanitizer.ALERT_NAME);
+        var own = new ArrayList<String>();
+        shape.groupColumns()
+                .forEach(column -> own.add(Objects.requireNonNullElse(rest.remove(LabelSanitizer.nameOf(column)), "")));
+        own.addAll(rest.values());
+        return Optional.<List<String>>of(own)
+                .filter(_ -> canHave(own) && labelsOf(own).equals(labels));
+    }
 
     /** The place of a group column that gives the row's site or region, or -1. */
     int placeOf(Column.Location location) {

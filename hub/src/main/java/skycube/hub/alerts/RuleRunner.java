@@ -1,20 +1,19 @@
 package skycube.hub.alerts;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.JudgedWindows;
@@ -38,16 +37,14 @@ final class RuleRunner {
 
     private final String owner;
     private final String name;
-    private final RuleVersions versions;
+    private final RuleHistory history;
     private final Parts parts;
     private final AnswerInbox inbox;
     /** The windows whose final answers were copied from the other hub, until they are judged. */
     private final Set<Span> copied = ConcurrentHashMap.newKeySet();
 
-    /** The newest definition, and {@linkplain RuleVersions#windowsUpTo its windows}. */
+    /** The newest definition. */
     private volatile QueryDefinition query;
-
-    private volatile WindowSeries windows;
 
     private final RuleProgress progress;
     /** See {@link RuleProgress#takeUnsaved}. It is from before the hub's start. */
@@ -87,14 +84,14 @@ final class RuleRunner {
             OptionalLong judgedBefore,
             Parts parts) {
         this.judgedBefore = judgedBefore;
-        windows = RuleVersions.windowsUpTo(query, feed.historyOf(query));
-        progress = new RuleProgress(windows, judgedBefore);
-        inbox = new AnswerInbox(windows);
+        progress = new RuleProgress(RuleHistory.windowsUpTo(query, feed.historyOf(query)), judgedBefore);
+        history = new RuleHistory(name, feed, query);
+        inbox = new AnswerInbox(history::windowsAt);
         this.query = query;
         this.resumesIn = resumesIn;
         this.owner = owner;
         this.name = name;
-        versions = new RuleVersions(name, feed, query);
+
         this.parts = parts;
     }
 
@@ -105,9 +102,7 @@ final class RuleRunner {
     synchronized void followDefinition(QueryDefinition newest, AnswerFeed feed) {
         if (newest.id() != query.id()) {
             query = newest;
-            windows = RuleVersions.windowsUpTo(newest, feed.historyOf(newest));
-            progress.setWindows(windows);
-            inbox.setWindows(windows);
+            progress.setWindows(RuleHistory.windowsUpTo(newest, feed.historyOf(newest)));
         }
     }
 
@@ -123,7 +118,7 @@ final class RuleRunner {
         OptionalLong unjudged = hasFollowed ? OptionalLong.empty() : unjudgedAtStart(feed);
         LongStream waitedOn = resumesIn.stream()
                 .filter(_ -> query.alert().orElseThrow().forMillis() > 0)
-                .map(end -> Math.max(windows.first(), end - 2 * windows.length()));
+                .map(end -> history.startOfTwoWindowsEndingAt(end));
         var follower = new MissedFinalsFollower(this, feed.time(now));
         long from = beginReplay(follower, LongStream.concat(unjudged.stream(), waitedOn));
         hasFollowed = true;
@@ -139,7 +134,8 @@ final class RuleRunner {
         }
         long from = judgedBefore.getAsLong();
         long afterCopies = copied.stream()
-                .mapToLong(copy -> copy.start() + query.windows().slide())
+                .mapToLong(
+                        copy -> copy.start() + history.windowsAt(copy.start()).slide())
                 .reduce(from, Math::max);
         RuleEvaluationContext hub = parts.hub().get().ofCopiedFinal();
         if (afterCopies > from && hub.twinMayNotHaveJudged()) {
@@ -184,6 +180,16 @@ final class RuleRunner {
 
     synchronized void onTwinJudged(JudgedWindows windows) {
         progress.onTwinJudged(windows);
+    }
+
+    /** Lets go of the pages that wait for an Alertmanager, as far as the other hub has delivered its own. */
+    synchronized void leavePagesToTwin(Now now) {
+        parts.outbox()
+                .onTwinDelivered(
+                        owner,
+                        parts.hub().get().twinPresentSince(),
+                        (end, sites) -> progress.twinJudged().covers(history.latestStartEndingAt(end), sites),
+                        now);
     }
 
     /** The windows that it has judged, as of the last call at which every Alertmanager had taken all its pages. */
@@ -275,17 +281,15 @@ final class RuleRunner {
     }
 
     private void step(@Nullable Answer answer) {
-        RuleState loaded = state != null ? state : load();
-        Optional<RuleState> judge = answer == null ? Optional.empty() : versions.stateFor(answer.window(), loaded);
-        RuleState current = judge.orElse(loaded);
-        state = current;
+        RuleState current = state != null ? state : load();
         RuleEvaluationContext hub = parts.hub().get();
         current.setReturnedAt(hub.returnedAt());
         takeTakenBack()
-                .ifPresent(start -> current.onTakenBack(start + query.windows().length()));
-        if (answer != null && judge.isPresent()) {
+                .ifPresent(start ->
+                        current.onTakenBack(start + history.windowsAt(start).length()));
+        if (answer != null && history.ruleFor(answer).orElse(null) instanceof Rule rule) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
-            judge(answer, current, isCopy ? hub.ofCopiedFinal() : hub);
+            judge(rule, answer, current, isCopy ? hub.ofCopiedFinal() : hub);
         } else {
             current.judgeExplained(hub, parts.index().room());
             current.fireDue(hub.time());
@@ -308,13 +312,14 @@ final class RuleRunner {
         return oldest;
     }
 
-    private void judge(Answer answer, RuleState current, RuleEvaluationContext hub) {
+    private void judge(Rule rule, Answer answer, RuleState current, RuleEvaluationContext hub) {
         long window = answer.window().start();
-        var coverage = new AnswerCoverageCheck(answer, current.rule(), hub);
+        var coverage = new AnswerCoverageCheck(answer, rule, hub);
         Set<String> sites = coverage.sitesWithRecords();
         Predicate<JudgedWindows> isCovered = judged -> judged.covers(window, sites);
         boolean isJudgedByTwin = isCovered.test(twinJudged());
         current.judge(
+                rule,
                 answer,
                 isJudgedByTwin ? hub.ofAnswerJudgedByTwin() : hub,
                 parts.index().room());
@@ -351,7 +356,9 @@ final class RuleRunner {
     }
 
     private RuleState load() {
-        state = versions.begin(parts.store().loadRule(owner), parts.hub().get().time());
+        state = history.restore(
+                parts.store().loadRule(owner),
+                parts.outbox().firingOf(owner).stream().map(Alert::labels).collect(Collectors.toSet()));
         savedFingerprint = state.toStored().fingerprint();
         if (parts.hub().get().hasTwinCaughtUp()) {
             parts.outbox().restoreUnsaved(owner, state.alerts());
@@ -363,6 +370,7 @@ final class RuleRunner {
     static void forget(String owner, Parts parts) {
         parts.index().remove(owner);
         parts.outbox().setFiring(owner, List.of(), parts.clock().get());
+        parts.outbox().limitWaiting(owner, 0);
         parts.store().deleteRule(owner);
     }
 

@@ -1,31 +1,35 @@
 package skycube.hub.alerts;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skycube.hub.alerts.AlertRowScan.Sighting;
 import skycube.hub.model.Answer;
 
 /**
- * The alerts of one rule: a state machine that is given answers, in any order of their windows, and is told the time. For one
- * thread at a time.
+ * The alerts of one query: a state machine that is given answers, in any order of their windows, and is told the time. Each answer comes
+ * with the rule of its own definition, and the state follows from their verdicts alone, so an edit changes nothing in it. For one thread at a time.
  */
 final class RuleState {
     static final int MAX_ALERTS = 1_000;
 
     private static final int MAX_UNEXPLAINED = 3;
 
-    private record Judged(Answer answer, RuleEvaluationContext hub) {}
+    private record Judged(Rule rule, Answer answer, RuleEvaluationContext hub) {}
 
-    private final Rule rule;
-    /** By the texts of their group columns, oldest first. */
+    private final Rule firstRule;
+    /** By their {@linkplain #keyOf keys}, oldest first. */
     private final Map<List<String>, GroupAlert> alerts = new LinkedHashMap<>();
     /** By the end of each window since the newest that is settled, how many of its true rows have no alert. */
     private final TreeMap<Long, Integer> leftOut = new TreeMap<>();
@@ -34,8 +38,10 @@ final class RuleState {
     private final TreeMap<Long, Judged> unexplained = new TreeMap<>();
 
     private final ResolvedGroups resolved;
-    /** The end of the newest window that it has been given, and the sites that this one waits for. */
+    /** The start of the newest window that it has been given, its rule, and the sites that it waits for. */
     private long newestWindow = Long.MIN_VALUE;
+
+    private Rule newestRule;
 
     private List<String> waitingFor = List.of();
     private long newestSettled = Long.MIN_VALUE;
@@ -43,13 +49,26 @@ final class RuleState {
     private long returnedAt = Long.MIN_VALUE;
 
     RuleState(Rule rule) {
-        this(rule, new StoredRuleState(new ResolvedGroups(rule.createdAt()), List.of()));
+        this(rule, new StoredRuleState(new ResolvedGroups(rule.createdAt()), List.of()), _ -> Optional.empty());
     }
 
-    RuleState(Rule rule, StoredRuleState stored) {
-        this.rule = rule;
+    /** @param ruleOf gives the rule of the newest window that has had a stored alert's row */
+    RuleState(Rule firstRule, StoredRuleState stored, Function<StoredRuleState.Entry, Optional<Rule>> ruleOf) {
+        this.firstRule = firstRule;
+        newestRule = firstRule;
         resolved = stored.resolved();
-        stored.alerts().forEach(alert -> alerts.put(alert.group(), new GroupAlert(rule, alert)));
+        for (StoredRuleState.Entry alert : stored.alerts()) {
+            ruleOf.apply(alert).ifPresent(rule -> alerts.put(keyOf(alert.group(), rule), new GroupAlert(rule, alert)));
+        }
+    }
+
+    /** It is equal for groups that have equal labels: the group under the first rule, or else a longer list with all the labels. */
+    private List<String> keyOf(List<String> group, Rule rule) {
+        return firstRule.translate(group, rule).orElseGet(() -> {
+            var key = new ArrayList<>(firstRule.shape().groupColumns());
+            rule.labelsOf(group).forEach((name, value) -> Collections.addAll(key, name, value));
+            return key;
+        });
     }
 
     /** Is told when the hub last came back from an absence. What was pending before that may be long over. */
@@ -66,10 +85,10 @@ final class RuleState {
     }
 
     /** @param room how many alerts the rule may have, up to {@link #MAX_ALERTS}. For want of room it loses no true one, but for a group's second or later row. */
-    void judge(Answer answer, RuleEvaluationContext hub, int room) {
+    void judge(Rule rule, Answer answer, RuleEvaluationContext hub, int room) {
         unexplained.remove(answer.window().end());
         judgeExplained(hub, room);
-        judgeOne(answer, hub, room);
+        judgeOne(rule, answer, hub, room);
     }
 
     boolean awaitsExplanation() {
@@ -80,34 +99,36 @@ final class RuleState {
     void judgeExplained(RuleEvaluationContext hub, int room) {
         for (Judged earlier : List.copyOf(unexplained.values())) {
             if (!earlier.hub.fleet().overdue().equals(hub.fleet().overdue())) {
-                judgeOne(earlier.answer, hub.ofAnswerJudgedIn(earlier.hub), room);
+                judgeOne(earlier.rule, earlier.answer, hub.ofAnswerJudgedIn(earlier.hub), room);
             }
         }
     }
 
-    private void judgeOne(Answer answer, RuleEvaluationContext hub, int room) {
+    private void judgeOne(Rule rule, Answer answer, RuleEvaluationContext hub, int room) {
         var coverageCheck = new AnswerCoverageCheck(answer, rule, hub);
-        if (!coverageCheck.needsCompleteWindow()) {
-            judgeRows(answer, coverageCheck, _ -> true, hub, room);
-        } else if (coverageCheck.hasEnded()
-                && (answer.isFinal() || coverageCheck.ofAllRows().stream().anyMatch(RowCoverage::isComplete))) {
-            judgeRows(answer, coverageCheck, group -> coverageCheck.of(group).isComplete(), hub, room);
+        if (!coverageCheck.needsCompleteWindow()
+                || (coverageCheck.hasEnded()
+                        && (answer.isFinal()
+                                || coverageCheck.ofAllRows().stream().anyMatch(RowCoverage::isComplete)))) {
+            judgeRows(answer, coverageCheck, hub, room);
         }
-        if (coverageCheck.end() >= newestWindow) {
-            newestWindow = coverageCheck.end();
+        if (answer.window().start() >= newestWindow) {
+            newestWindow = answer.window().start();
+            newestRule = rule;
             boolean mayWait = !answer.missing().isEmpty()
                     || answer.sites().stream().anyMatch(coverageCheck::isWaitingForProducer);
             waitingFor = mayWait ? awaitedSites(coverageCheck) : List.of();
         }
         boolean mayResolveLater = !alerts.isEmpty() && coverageCheck.hasUnexplainedMark();
-        unexplained.compute(coverageCheck.end(), (_, _) -> mayResolveLater ? new Judged(answer, hub) : null);
+        unexplained.compute(coverageCheck.end(), (_, _) -> mayResolveLater ? new Judged(rule, answer, hub) : null);
         if (unexplained.size() > MAX_UNEXPLAINED) {
             unexplained.pollFirstEntry();
         }
     }
 
+    /** That of the newest window. */
     Rule rule() {
-        return rule;
+        return newestRule;
     }
 
     /** See {@link RuleAlerts#waitingFor}. */
@@ -118,36 +139,40 @@ final class RuleState {
     /** A rule that is judged at once waits only for the sites that hold its firing alerts, as long as it has any site. */
     private List<String> awaitedSites(AnswerCoverageCheck window) {
         var sites = new TreeSet<String>();
-        if (rule.shape().hasUpperLimit() || window.lacksAllSites()) {
+        if (window.rule().shape().hasUpperLimit() || window.lacksAllSites()) {
             window.ofAllRows().forEach(row -> row.awaited().forEach(sites::add));
         } else {
             var awaited = new IdentityHashMap<RowCoverage, List<String>>();
-            alerts.forEach(
-                    (group, alert) -> awaited
-                            .computeIfAbsent(
-                                    window.of(group), row -> row.awaited().toList())
-                            .stream()
-                            .filter(site -> alert.isHeldBy(site, window))
-                            .forEach(sites::add));
+            alerts.values()
+                    .forEach(alert ->
+                            awaited
+                                    .computeIfAbsent(
+                                            sitesOf(alert, window),
+                                            row -> row.awaited().toList())
+                                    .stream()
+                                    .filter(site -> alert.isHeldBy(site, window))
+                                    .forEach(sites::add));
         }
         return List.copyOf(sites);
     }
 
-    private void judgeRows(
-            Answer answer,
-            AnswerCoverageCheck coverageCheck,
-            Predicate<List<String>> isJudged,
-            RuleEvaluationContext hub,
-            int room) {
+    private void judgeRows(Answer answer, AnswerCoverageCheck coverageCheck, RuleEvaluationContext hub, int room) {
+        Rule rule = coverageCheck.rule();
+        boolean judgesAll = !coverageCheck.needsCompleteWindow();
         boolean mayRaise = !coverageCheck.isMissed() || coverageCheck.end() >= newestFinal;
         var rows = new AlertRowScan(
                 answer,
                 rule.shape().groupColumns(),
-                alerts.keySet(),
-                group -> mayRaise && resolved.mayRaise(group, coverageCheck.end()) && isJudged.test(group));
+                alerts.values().stream()
+                        .flatMap(alert -> alert.groupUnder(rule).stream())
+                        .collect(Collectors.toSet()),
+                group -> mayRaise
+                        && resolved.mayRaise(() -> keyOf(group, rule), coverageCheck.end())
+                        && (judgesAll || coverageCheck.of(group).isComplete()));
         alerts.entrySet()
-                .removeIf(alert -> isJudged.test(alert.getKey())
-                        && !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
+                .removeIf(alert ->
+                        (judgesAll || sitesOf(alert.getValue(), coverageCheck).isComplete())
+                                && !update(alert.getKey(), alert.getValue(), rows, coverageCheck, hub));
         resolved.trimTo(room);
         int sure = rows.sureNewcomers().size() + rows.numberedNewcomers().size();
         makeRoom(sure + rows.doubtfulNewcomers().size(), room, GroupAlert::isShown);
@@ -159,6 +184,10 @@ final class RuleState {
         noteLeftOut(coverageCheck, refused + rows.furtherNewcomers());
         newestFinal = answer.isFinal() ? Math.max(newestFinal, coverageCheck.end()) : newestFinal;
         fireDue(hub.time());
+    }
+
+    private static RowCoverage sitesOf(GroupAlert alert, AnswerCoverageCheck window) {
+        return alert.groupUnder(window.rule()).map(window::of).orElseGet(window::ofAllSites);
     }
 
     void fireDue(long time) {
@@ -197,18 +226,19 @@ final class RuleState {
 
     /** Returns whether the alert lives on. */
     private boolean update(
-            List<String> group,
+            List<String> key,
             GroupAlert alert,
             AlertRowScan rows,
             AnswerCoverageCheck coverageCheck,
             RuleEvaluationContext hub) {
-        if (!(rows.of(group) instanceof Sighting row)) {
-            alert.onUnlisted(coverageCheck.of(group), hub.time());
-        } else if (alert.isContinuedBy(coverageCheck.end()) || resolved.mayRaise(group, coverageCheck.end())) {
+        RowCoverage sites = sitesOf(alert, coverageCheck);
+        if (!(alert.groupUnder(coverageCheck.rule()).map(rows::of).orElse(null) instanceof Sighting row)) {
+            alert.onUnlisted(sites, hub.time());
+        } else if (alert.isContinuedBy(coverageCheck.end()) || resolved.mayRaise(() -> key, coverageCheck.end())) {
             // This alert may follow a resolved one, which an older window must not revive through it.
-            alert.onListed(row, coverageCheck.of(group), hub.time());
+            alert.onListed(row, sites, hub.time());
         }
-        alert.settle(coverageCheck, hub.time(), window -> resolved.add(group, window));
+        alert.settle(coverageCheck, hub.time(), window -> resolved.add(key, window));
         return alert.isWorthKeeping();
     }
 
@@ -230,9 +260,9 @@ final class RuleState {
         int refused = 0;
         for (Map.Entry<List<String>, Sighting> newcomer : newcomers.entrySet()) {
             if (alerts.size() < room) {
-                var alert = new GroupAlert(rule, newcomer.getKey(), hub.time());
+                var alert = new GroupAlert(coverageCheck.rule(), newcomer.getKey(), hub.time());
                 alert.onListed(newcomer.getValue(), coverageCheck.of(newcomer.getKey()), hub.time());
-                alerts.putIfAbsent(newcomer.getKey(), alert);
+                alerts.putIfAbsent(keyOf(newcomer.getKey(), coverageCheck.rule()), alert);
             } else {
                 refused++;
             }
@@ -249,9 +279,9 @@ final class RuleState {
     StoredRuleState toStored() {
         return new StoredRuleState(
                 resolved,
-                alerts.entrySet().stream()
-                        .filter(alert -> alert.getValue().needsProof())
-                        .map(alert -> alert.getValue().toStored(alert.getKey()))
+                alerts.values().stream()
+                        .filter(GroupAlert::needsProof)
+                        .map(GroupAlert::toStored)
                         .toList());
     }
 }

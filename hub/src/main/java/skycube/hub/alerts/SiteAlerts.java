@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import skycube.hub.model.SiteStatus;
 
 /** The hub's own alerts, which need no rule: for each site that is missing, has a silent producer, or has wrong clocks. */
-public enum SiteAlerts {
+enum SiteAlerts {
     MISSING("SkycubeSiteMissing") {
         @Override
         boolean holds(SiteStatus site, boolean isFiring, boolean hasJustReturned) {
@@ -57,7 +57,7 @@ public enum SiteAlerts {
         this.alertName = alertName;
     }
 
-    public static boolean isName(String name) {
+    static boolean isName(String name) {
         return Stream.of(values()).anyMatch(kind -> kind.alertName.equals(name));
     }
 

@@ -86,9 +86,12 @@ final class TrueWindowRuns {
         }
     }
 
-    /** The run that has this window, whether or not some of it is in doubt. */
-    @Nullable
-    Run around(long window) {
+    /** The runs, whether or not some of them is in doubt, oldest first. */
+    List<Run> all() {
+        return List.copyOf(byFirst.values());
+    }
+
+    private @Nullable Run around(long window) {
         Map.Entry<Long, Run> before = byFirst.floorEntry(window);
         return before != null && before.getValue().last >= window ? before.getValue() : null;
     }

@@ -86,15 +86,18 @@ public final class QueryRegistrar {
     }
 
     /** See {@code Hub.renew}. */
-    public CompletableFuture<RegistrationResult> renew(QueryRequest request, QueryDefinition present, Now now) {
+    public CompletableFuture<RegistrationResult> renew(
+            QueryRequest request, QueryDefinition present, Runnable requireFit, Now now) {
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         return awaitChangesAndTime(deadline).thenCompose(isCurrent -> {
             QueryHistory history = catalogStore.histories().of(present.queryId());
-            return isCurrent
-                            && !history.periods().isEmpty()
-                            && history.entries().getLast().id() == present.id()
-                    ? replace(request, history, deadline)
-                    : completedFuture(new Unconfirmed());
+            if (!isCurrent
+                    || history.periods().isEmpty()
+                    || history.entries().getLast().id() != present.id()) {
+                return completedFuture(new Unconfirmed());
+            }
+            requireFit.run();
+            return replace(request, history, deadline);
         });
     }
 
@@ -155,6 +158,7 @@ public final class QueryRegistrar {
         QueryDefinition latest = history.entries().getLast();
         QueryDefinition wanted = draftReplacement(request, history);
         boolean isRepeat = isSame(latest, wanted)
+                && (!latest.isDerived() || latest.cut().equals(wanted.cut()))
                 && lookupsOf(latest.cut())
                         .toList()
                         .equals(lookupsOf(wanted.cut()).toList());

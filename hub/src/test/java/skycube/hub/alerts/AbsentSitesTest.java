@@ -6,6 +6,7 @@ import static skycube.hub.alerts.MadeUpAnswer.window;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
@@ -90,7 +91,8 @@ class AbsentSitesTest {
         judge(13, window(1).silentProducersAt("b", 1, false).with("x"));
         state = new RuleState(
                 state.rule(),
-                StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+                StoredRuleState.read(new ByteReader(state.toStored().toBytes())),
+                _ -> Optional.of(state.rule()));
 
         judge(32, window(2).complete("a").silentProducerAt("b"));
 
@@ -148,7 +150,7 @@ class AbsentSitesTest {
     void aDrainedSitesSealAheadNeitherEndsAWindowNorMakesASlidingOneDue() {
         state = state(true, BY_SITE, 0);
         judge(51, window(5).complete("b").with("b"));
-        var inbox = new AnswerInbox(new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS / 2, 0));
+        var inbox = new AnswerInbox(_ -> new WindowSeries(WINDOW_MILLIS, WINDOW_MILLIS / 2, 0));
         inbox.add(window(5).complete("b").build());
 
         assertThat(firing()).isEmpty();
@@ -158,6 +160,7 @@ class AbsentSitesTest {
     private void judge(int second, MadeUpAnswer answer) {
         var fleet = new FleetFacts(Map.of(), Map.of(), shares, Map.of("b", overdue));
         state.judge(
+                state.rule(),
                 answer.build(),
                 new RuleEvaluationContext(1_000L * second, 0, 0, fleet, false, false),
                 RuleState.MAX_ALERTS);

@@ -59,7 +59,7 @@ class AlertOutboxTest {
     }
 
     @Test
-    void pagesThatComeAndGoWhileItIsDownLeaveNoBacklog() {
+    void ofThePagesThatComeAndGoWhileNoneAnswersOnlyTheFirstThousandWait() {
         isDown = true;
         run(20);
         for (int round = 0; round < 50; round++) {
@@ -68,8 +68,67 @@ class AlertOutboxTest {
             run(5);
         }
 
-        assertThat(outbox.backlog(0)).isLessThanOrEqualTo(1_000 + 64);
+        assertThat(outbox.backlog(0)).isLessThanOrEqualTo(1_000 + 1_000);
+        assertThat(outbox.backlog(1)).isEqualTo(1_000 + 1_000);
+        isDown = false;
+        assertThat(run(200))
+                .filteredOn(line -> line.matches("\\d+ 0-\\d+ ends"))
+                .hasSize(1_000);
         assertThat(outbox.backlog(1)).isEqualTo(1_000);
+    }
+
+    @Test
+    void pagesThatComeAndGoLeaveNoBacklogAtOneThatIsDownWhileAnotherTakesThem() {
+        run(20);
+        for (int round = 0; round < 50; round++) {
+            String prefix = round + "-";
+            fire(IntStream.range(0, 20).mapToObj(i -> prefix + i).toArray(String[]::new));
+            run(5);
+        }
+
+        assertThat(outbox.backlog(1)).isEqualTo(20);
+    }
+
+    @Test
+    void aPageThatFiresAndEndsDuringAnOutageIsSentAfterwardsAndLastsLongEnoughToBePassedOn() {
+        fireAndEndDuringOutage();
+
+        assertThat(run(100)).containsExactly("141 x fires", "178 x ends");
+    }
+
+    @Test
+    void aPageThatWaitsForAnAlertmanagerOutlastsARestart() {
+        fireAndEndDuringOutage();
+        restart();
+        fire();
+
+        assertThat(run(100)).containsExactly("156 x fires", "193 x ends");
+    }
+
+    @Test
+    void aPageDoesNotWaitIfTheOtherHubWasThereAndHasDeliveredItsOwn() {
+        fireAndEndDuringOutage();
+        outbox.onTwinDelivered("rule", WALL_AT_START - 1, (_, _) -> true, now());
+
+        assertThat(run(100)).containsExactly("177 x ends");
+    }
+
+    @Test
+    void aPageStillWaitsIfTheOtherHubCameLaterThanItsAlert() {
+        fireAndEndDuringOutage();
+        outbox.onTwinDelivered("rule", now().wall(), (_, _) -> true, now());
+
+        assertThat(run(1)).containsExactly("141 x fires");
+    }
+
+    private void fireAndEndDuringOutage() {
+        run(20);
+        isDown = true;
+        fire("x");
+        run(20);
+        fire();
+        run(100);
+        isDown = false;
     }
 
     @Test

@@ -342,6 +342,11 @@ class AlertingTest implements AnswerFeed {
     }
 
     @Override
+    public Optional<String> failureOf(String name, Now now) {
+        return Optional.empty();
+    }
+
+    @Override
     public Fleet fleet() {
         return MadeUpKnowledge.FLEET;
     }

@@ -55,7 +55,7 @@ class AnswerOrderTest {
 
     private static Set<Alert.State> judge(RuleState state, MadeUpAnswer answer) {
         var hub = new RuleEvaluationContext((WINDOWS + 2) * WINDOW_MILLIS, 0, 0, FleetFacts.NONE, false, false);
-        state.judge(answer.build(), hub, RuleState.MAX_ALERTS);
+        state.judge(state.rule(), answer.build(), hub, RuleState.MAX_ALERTS);
         return state.alerts().stream().map(Alert::state).collect(Collectors.toSet());
     }
 

@@ -7,6 +7,7 @@ import static skycube.hub.alerts.MadeUpAnswer.window;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
@@ -355,7 +356,7 @@ class RuleStateTest {
         judge(23, window(1).complete("a").with("x"));
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())), _ -> Optional.of(rule));
 
         judge(40, window(0).complete("a").missing("b").with("gone"));
         judge(43, window(3).complete("a").missing("b"));
@@ -369,7 +370,7 @@ class RuleStateTest {
             judge(1, window(open).with("x"));
         }
 
-        state = new RuleState(rule, state.toStored());
+        state = new RuleState(rule, state.toStored(), _ -> Optional.of(rule));
         judge(45, window(3).asFinal());
 
         assertThat(alerts()).doesNotContain("x FIRING");
@@ -381,7 +382,7 @@ class RuleStateTest {
         assertThat(numberedAlerts()).containsExactly("x FIRING", "y FIRING", "x2 FIRING", "x3 UNDECIDED");
 
         state = new RuleState(
-                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())));
+                rule, StoredRuleState.read(new ByteReader(state.toStored().toBytes())), _ -> Optional.of(rule));
         judge(23, window(1).asFinal().maybe("x").with("x"));
         assertThat(numberedAlerts()).containsExactly("x FIRING", "x2 FIRING");
 
@@ -441,6 +442,7 @@ class RuleStateTest {
 
     private void judge(int second, MadeUpAnswer answer) {
         state.judge(
+                state.rule(),
                 answer.build(),
                 new RuleEvaluationContext(
                         1_000L * second,

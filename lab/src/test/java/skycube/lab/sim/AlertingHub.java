@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -243,6 +244,11 @@ final class AlertingHub {
         }
 
         @Override
+        public Optional<String> failureOf(String name, Now now) {
+            return real.failureOf(name, now);
+        }
+
+        @Override
         public Shape shapeOf(QueryDefinition query) {
             return real.shapeOf(query);
         }
@@ -264,6 +270,11 @@ final class AlertingHub {
                             timeline.after(0, () -> witness.onOffered(name, answer));
                             follower.onAnswer(withRows(
                                     answer, new WitnessedRows(answer.rows(), () -> witness.onRead(name, answer))));
+                        }
+
+                        @Override
+                        public boolean needsEveryPosition() {
+                            return follower.needsEveryPosition();
                         }
 
                         @Override

@@ -45,6 +45,9 @@ class AlertsUnderFaultsTest {
     /** A hub learns the cluster's time from messages that took a while. */
     private static final long TIME_ERROR_MILLIS = 1_000;
 
+    /** A page that has waited for the Alertmanager lasts 35 s from its delivery, and is ended 2 s later. */
+    private static final long WAITED_PAGE_MILLIS = 38_000;
+
     private record Result(Optional<String> failure, int resolutions) {}
 
     /** @param mayTurnFalse whether a further record's extreme can take a row out of a window */
@@ -115,6 +118,8 @@ class AlertsUnderFaultsTest {
         /** The traffic ends a little after the last fault, so that every alert must end too. */
         private final long idleFrom;
 
+        private long downFrom;
+
         Run(long seed, DoubleFunction<Map<String, Rule>> rulesFor) {
             scenario = Scenario.of(seed);
             idleFrom = 30_000
@@ -147,7 +152,7 @@ class AlertsUnderFaultsTest {
             var fleet = new FleetJudge(world, histories);
             var oracles = new HashMap<String, Oracle>();
             rules.forEach((name, rule) -> oracles.put(name, new Oracle(rule.question(), histories, fleet)));
-            long downFrom = world.random().nextLong(VirtualTimeScheduler.EPOCH, idleFrom);
+            downFrom = world.random().nextLong(VirtualTimeScheduler.EPOCH, idleFrom);
             for (SimulatedHub hub : world.hubs()) {
                 var judge = new AlertJudge(world.timeline(), oracles, histories, alertmanager);
                 judges.add(judge);
@@ -188,6 +193,7 @@ class AlertsUnderFaultsTest {
                 world.timeline().runFor(1_000);
             }
             world.timeline().runFor(30_000);
+            world.timeline().runFor(Math.max(0, downFrom + 40_000 + WAITED_PAGE_MILLIS - now()));
 
             assertThat(hubs)
                     .flatMap(AlertingHub::alerts)

@@ -46,6 +46,11 @@ final class AnswersScan implements WindowTable.Scan {
         default void onExpired(UnansweredException expiry) {
             throw expiry;
         }
+
+        /** Likewise for a window on whose rows the query's SQL fails. */
+        default void onFailed(UnansweredException failure) {
+            throw failure;
+        }
     }
 
     /** The hub's thread looks this many up in a few milliseconds. */
@@ -240,10 +245,13 @@ final class AnswersScan implements WindowTable.Scan {
                             UnansweredException.Reason.NOT_YET,
                             use.name() + " has changed while it was read; ask again");
                 }
-                if (e.reason() != UnansweredException.Reason.EXPIRED) {
+                if (e.reason() == UnansweredException.Reason.EXPIRED) {
+                    listener.onExpired(e);
+                } else if (e.failure() == UnansweredException.Failure.ON_THESE_ROWS) {
+                    listener.onFailed(e);
+                } else {
                     throw e;
                 }
-                listener.onExpired(e);
             }
             isFinal &= answer != null && answer.isFinal();
             if (answer != null) {

@@ -128,6 +128,17 @@ final class DerivedAnswers {
             SourceReader.Summaries read;
             try (var _ = evaluator.timer(query)) {
                 read = sources.read(cut, window, state, tables);
+                requireEnoughWindows(compiled, read);
+            } catch (UnansweredException e) {
+                throw e.failure() == UnansweredException.Failure.NONE
+                        ? e
+                        : evaluator.suspend(
+                                query,
+                                window,
+                                new UnansweredException(
+                                        e.reason(),
+                                        e.failure(),
+                                        "a query that it reads has failed: " + e.getMessage()));
             }
             boolean isReady = read.all().isFinal() && window.end() <= state.endedBy();
             boolean isFinal =
@@ -147,6 +158,18 @@ final class DerivedAnswers {
             throw e.kind() == DuckDbException.Kind.UNAVAILABLE
                     ? new UnansweredException(Reason.NOT_YET, e.getMessage() + "; ask again")
                     : evaluator.suspend(query, window, Reason.NOT_YET, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * A window of a source that has failed is left out, like one that has expired. But without any of its own time an answer says nothing
+     * new, and a rule with an upper limit would take the gap for a lack of traffic.
+     */
+    private static void requireEnoughWindows(CompiledQuery query, SourceReader.Summaries read) {
+        boolean needsAll = query.definition().alert().isPresent() && query.hasUpperLimit();
+        WindowsSummary needed = needsAll || read.all().isEmpty() ? read.all() : read.newest();
+        if (needed.failure().isPresent() && (needsAll || needed.isEmpty())) {
+            throw needed.failure().get();
         }
     }
 
@@ -185,7 +208,7 @@ final class DerivedAnswers {
             Positions positions) {
         WindowsSummary all = read.all();
         WindowCoverageSum coverage = all.coverage();
-        if (all.hasExpired() && coverage.sites().isEmpty() && coverage.missing().isEmpty()) {
+        if (all.hasExpired() && all.isEmpty()) {
             throw new UnansweredException(Reason.EXPIRED, "the answers that this window reads have expired");
         }
         Map<String, Integer> silent = read.newest().coverage().sites().stream()

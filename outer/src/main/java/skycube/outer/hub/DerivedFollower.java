@@ -247,9 +247,7 @@ final class DerivedFollower {
         long refresh = hasEnded ? ENDED_REFRESH_MILLIS : query.refreshMillis() * 3 / 4;
         if ((!window.isDue && window.wasEnded == hasEnded)
                 || (window.readAt > time - refresh && window.readAt <= time)
-                || (!follower.needsEveryPosition()
-                        && start + coming.length() - coming.slide() > time
-                        && start > query.windows().first())) {
+                || (!follower.needsEveryPosition() && start + coming.length() - coming.slide() > time)) {
             return false;
         }
         window.readAt = time;

@@ -25,6 +25,7 @@ import skycube.outer.Lookups;
 import skycube.outer.OuterRows;
 import skycube.outer.OuterSqlRunner;
 import skycube.outer.UnansweredException;
+import skycube.outer.UnansweredException.Failure;
 import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
 
@@ -195,7 +196,11 @@ final class OuterEvaluator {
 
     /** Notes a failure that has come before the SQL could run, and returns it. The window's next answer takes the note back. */
     UnansweredException suspend(QueryDefinition query, Span window, UnansweredException.Reason reason, String detail) {
-        return failure(states.get(query.id(), _ -> new State()), window, reason, detail);
+        return suspend(query, window, new UnansweredException(reason, Failure.SUSPENDED, detail));
+    }
+
+    UnansweredException suspend(QueryDefinition query, Span window, UnansweredException cause) {
+        return failure(states.get(query.id(), _ -> new State()), window, cause);
     }
 
     Optional<QuerySuspension> suspensionOf(QueryDefinition query) {
@@ -249,6 +254,7 @@ final class OuterEvaluator {
         if (state.pauses(window.start(), inputRows, nanos.getAsLong())) {
             throw new UnansweredException(
                     UnansweredException.Reason.NOT_YET,
+                    Failure.SUSPENDED,
                     "the query is suspended, and is tried again within a minute: " + state.reason);
         }
         try {
@@ -262,8 +268,10 @@ final class OuterEvaluator {
             throw failure(
                     state,
                     window,
-                    isFinal ? UnansweredException.Reason.FAILED : UnansweredException.Reason.NOT_YET,
-                    e.problem());
+                    new UnansweredException(
+                            isFinal ? UnansweredException.Reason.FAILED : UnansweredException.Reason.NOT_YET,
+                            Failure.ON_THESE_ROWS,
+                            e.problem()));
         } catch (DuckDbException e) {
             if (e.kind() == DuckDbException.Kind.UNAVAILABLE) {
                 throw new UnansweredException(UnansweredException.Reason.NOT_YET, e.getMessage() + "; ask again");
@@ -272,18 +280,19 @@ final class OuterEvaluator {
             throw failure(
                     state,
                     window,
-                    UnansweredException.Reason.NOT_YET,
-                    "the SQL above the aggregation is too costly: " + e.getMessage());
+                    new UnansweredException(
+                            UnansweredException.Reason.NOT_YET,
+                            Failure.SUSPENDED,
+                            "the SQL above the aggregation is too costly: " + e.getMessage()));
         }
     }
 
-    private static UnansweredException failure(
-            State state, Span window, UnansweredException.Reason reason, String detail) {
-        state.reason = detail;
+    private static UnansweredException failure(State state, Span window, UnansweredException cause) {
+        state.reason = String.valueOf(cause.getMessage());
         state.failedWindows.add(window.start());
         if (state.failedWindows.size() > QuerySuspension.MOST_WINDOWS) {
             state.failedWindows.pollFirst();
         }
-        return new UnansweredException(reason, detail);
+        return cause;
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -68,6 +69,18 @@ public record QueryDependencies(HubThreadCaller hub, StandingAnswerService stand
                                     : ". The query is suspended until it is replaced or deleted"));
         }
         return result;
+    }
+
+    /** As {@link Hub#renew}. The result fails like {@link #register} if the request would leave a query unable to read its sources. */
+    public CompletableFuture<RegistrationResult> renew(QueryRequest request, QueryDefinition present) {
+        return hub.ask((it, now) -> it.renew(
+                request, present, () -> requireFit(request, OptionalLong.of(present.queryId()), it.histories()), now));
+    }
+
+    /** Whether that definition was cut for columns that its sources no longer have. */
+    public boolean isUnfit(QueryDefinition query) {
+        return query.isDerived()
+                && problemOf(query, hub.ask((it, _) -> it.histories())).isPresent();
     }
 
     /** Throws what {@link #register} would for the request's sources and readers, and changes nothing. */

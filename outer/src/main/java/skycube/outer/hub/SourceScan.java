@@ -15,7 +15,7 @@ import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableName;
 import skycube.wire.QueryDefinition;
 
-/** Reads some windows of one definition of a source, as a question reads {@code answers.NAME}. An expired window is noted, and is no error. */
+/** Reads some windows of one definition of a source, as a question reads {@code answers.NAME}. A window that has expired or failed is noted, and is no error. */
 final class SourceScan implements AnswersScan.Listener, AutoCloseable {
     /** @param unlisted see {@link AnswersLayout#unlistedRowOf} */
     record InexactWindow(@Nullable Object[] unlisted, boolean hasUnlisted) {}
@@ -85,6 +85,12 @@ final class SourceScan implements AnswersScan.Listener, AutoCloseable {
     @Override
     public void onExpired(UnansweredException expiry) {
         summary = summary.plus(WindowsSummary.EXPIRED);
+        digest++;
+    }
+
+    @Override
+    public void onFailed(UnansweredException failure) {
+        summary = summary.plus(WindowsSummary.failed(failure));
         digest++;
     }
 

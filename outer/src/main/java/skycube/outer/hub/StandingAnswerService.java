@@ -129,8 +129,30 @@ public final class StandingAnswerService {
 
     /** @throws SqlException if the text is refused, or if it is to be shared and cannot be */
     public Prepared prepare(String sql, ReaderScope scope, boolean isShared) throws InterruptedException {
-        if (SiteDialectCheck.planOf(schema.get(), sql).isPresent()) {
-            Plan plan = Plan.compileStanding(schema.get(), sql);
+        return prepare(sql, scope, isShared, schema.get());
+    }
+
+    /** Cuts that definition's text again, with the present lookups and sources. Its names mean the same columns of the records as before. */
+    public Prepared prepareAgain(QueryDefinition query, ReaderScope scope, boolean isShared)
+            throws InterruptedException {
+        Schema original = OriginalSchema.of(compile(query).plans(), schema.get());
+        try {
+            return prepare(query.sql(), scope, isShared, original);
+        } catch (SqlException refusal) {
+            // The text may name an added column that no part needs.
+            Prepared prepared = prepare(query.sql(), scope, isShared);
+            if (!OriginalSchema.compilesAlike(prepared.plans(), original)) {
+                throw refusal;
+            }
+            return prepared;
+        }
+    }
+
+    /** @param visible the columns of the records that the text can name */
+    private Prepared prepare(String sql, ReaderScope scope, boolean isShared, Schema visible)
+            throws InterruptedException {
+        if (SiteDialectCheck.planOf(visible, sql).isPresent()) {
+            Plan plan = Plan.compileStanding(visible, sql);
             if (isShared && plan.limit().isPresent()) {
                 throw new SqlException(SharingCheck.refusalOf("a LIMIT"), 1, 1);
             }
@@ -147,7 +169,7 @@ public final class StandingAnswerService {
             Optional<QueryCutter.Derived> overAnswers = Trees.lower(sql).contains(AnswersTable.SCHEMA)
                     ? QueryCutter.derived(
                             session,
-                            schema.get(),
+                            visible,
                             AnswersTable.sources(hub, this, scope).or(scope.lookupsOf(catalog)),
                             sql)
                     : Optional.empty();
@@ -165,7 +187,7 @@ public final class StandingAnswerService {
             }
             CutQuery cut = QueryCutter.standing(
                             session,
-                            schema.get(),
+                            visible,
                             scope.lookupsOf(catalog),
                             sql,
                             wanted -> haveSitesRoom(scope.owner(), wanted))
@@ -185,7 +207,7 @@ public final class StandingAnswerService {
             }
             SortedMap<String, Integer> places = QueryCutter.sharedColumnsOf(
                     session,
-                    schema.get(),
+                    visible,
                     name -> Optional.ofNullable(uploads.get(name)).map(lookups::upload),
                     sql);
             return new Prepared(
@@ -254,6 +276,11 @@ public final class StandingAnswerService {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+        return failuresOf(query);
+    }
+
+    /** It is present while the outer SQL fails for some window. It needs no child. */
+    public Optional<QuerySuspension> failuresOf(QueryDefinition query) {
         return evaluator.suspensionOf(query);
     }
 

@@ -8,16 +8,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.hub.model.Answer;
+import skycube.outer.UnansweredException;
 import skycube.outer.WindowCoverageSum;
 
 /**
  * All that a derived query must know of some windows of its sources, besides their rows.
  *
- * @param hasExpired whether one of them is no longer there
+ * @param hasExpired whether one of them is no longer there, or has failed
  * @param withRecords the sites that may have records in them
  * @param lacking the sites of which one of them has nothing
  * @param furthestThrough by site, how far it is covered in any of them
  * @param nextEnd the first of their ends that is yet to come, or the least long if one of them {@linkplain #awaitsClaim awaits a claim}
+ * @param failure why the source's SQL fails on one of them. It is that of a window which is not final, if there is one
  */
 record WindowsSummary(
         WindowCoverageSum coverage,
@@ -26,11 +28,20 @@ record WindowsSummary(
         Set<String> withRecords,
         Set<String> lacking,
         Map<String, Long> furthestThrough,
-        long nextEnd) {
-    static final WindowsSummary NO_WINDOWS =
-            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, true, false, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE);
-    static final WindowsSummary EXPIRED =
-            new WindowsSummary(WindowCoverageSum.NO_WINDOWS, false, true, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE);
+        long nextEnd,
+        Optional<UnansweredException> failure) {
+    static final WindowsSummary NO_WINDOWS = new WindowsSummary(
+            WindowCoverageSum.NO_WINDOWS, true, false, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE, Optional.empty());
+    static final WindowsSummary EXPIRED = lost(Optional.empty());
+
+    static WindowsSummary failed(UnansweredException failure) {
+        return lost(Optional.of(failure));
+    }
+
+    private static WindowsSummary lost(Optional<UnansweredException> failure) {
+        return new WindowsSummary(
+                WindowCoverageSum.NO_WINDOWS, false, true, Set.of(), Set.of(), Map.of(), Long.MAX_VALUE, failure);
+    }
 
     static WindowsSummary of(Answer answer, long endedBy) {
         var furthest = new HashMap<String, Long>();
@@ -50,7 +61,13 @@ record WindowsSummary(
                 furthest,
                 derived.filter(DerivedRevision::awaitsClaim).isPresent()
                         ? Long.MIN_VALUE
-                        : answer.window().end() > endedBy ? answer.window().end() : Long.MAX_VALUE);
+                        : answer.window().end() > endedBy ? answer.window().end() : Long.MAX_VALUE,
+                Optional.empty());
+    }
+
+    /** Whether none of them has an answer. */
+    boolean isEmpty() {
+        return coverage.sites().isEmpty() && coverage.missing().isEmpty();
     }
 
     /** See {@link DerivedRevision#awaitsClaim}. */
@@ -84,7 +101,9 @@ record WindowsSummary(
                 union(withRecords, other.withRecords),
                 union(lacking, other.lacking),
                 furthest,
-                Math.min(nextEnd, other.nextEnd));
+                Math.min(nextEnd, other.nextEnd),
+                failure.filter(own -> own.reason() == UnansweredException.Reason.NOT_YET || other.failure.isEmpty())
+                        .or(() -> other.failure));
     }
 
     private static Set<String> union(Set<String> some, Set<String> others) {

@@ -1,0 +1,91 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.RuleTrial.query;
+import static skycube.lab.sim.RuleTrial.rule;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import skycube.lab.sim.RuleTrial.Requests;
+import skycube.testing.Slow;
+
+/** A shop has 20 requests a second, which fail during its incident. Times are seconds into the simulation. */
+@Slow
+class EditedRulesTest {
+    private static final String ERRORS =
+            "SELECT %1$s, count(*) AS n FROM requests WHERE status >= 500 GROUP BY %1$s HAVING n >= 20";
+    private static final String BY_DOMAIN = ERRORS.formatted("domain");
+    private static final String RATE =
+            "SELECT domain, countif(status >= 500) / count(*) AS rate FROM requests GROUP BY 1 HAVING count(*) >= 50 AND rate > 0.3";
+
+    @ParameterizedTest
+    @CsvSource({"10, 10", "5, 5", "20, 20", "20, 5"})
+    void theWaitRunsOnThroughAnEdit(int window, int slide) throws InterruptedException {
+        RuleTrial trial = failing(40, 120);
+        trial.putAt(20, rule("errors", BY_DOMAIN, 10, 10, 60));
+        trial.putAt(85, rule("errors", BY_DOMAIN + " AND n > 0", window, slide, 60));
+        trial.hubs().runUntil(190);
+
+        assertThat(trial.pagesOf("errors")).hasSize(2).first().matches(second -> 100 <= second && second <= 115);
+    }
+
+    @Test
+    void aPageGoesOnIfItsColumnsChangePlaces() throws InterruptedException {
+        RuleTrial trial = failing(40, 200);
+        trial.putAt(20, rule("errors", ERRORS.formatted("domain, path"), 10, 10, 20));
+        trial.putAt(85, rule("errors", ERRORS.formatted("path, domain"), 10, 10, 20));
+        trial.hubs().runUntil(140);
+
+        assertThat(trial.pagesOf("errors")).hasSize(1);
+    }
+
+    @Test
+    void theLastWindowOfADefinitionWithOtherColumnsIsJudged() throws InterruptedException {
+        var trial = new RuleTrial(second -> List.of(new Requests("shop", 200, 1, second / 10 == 5 ? 1 : 20)));
+        String dark = "SELECT %1$s, count(*) AS n FROM requests GROUP BY %1$s HAVING n < 100";
+        trial.putAt(25, rule("dark", dark.formatted("domain"), 10, 10, 0));
+        trial.putAt(53, rule("dark", dark.formatted("domain, site"), 10, 10, 0));
+        trial.hubs().runUntil(100);
+
+        assertThat(trial.pagesOf("dark")).hasSize(2).first().matches(second -> 60 <= second && second <= 75);
+    }
+
+    @Test
+    void aSlidingQueryThatBecomesARulePagesAtOnce() throws InterruptedException {
+        RuleTrial trial = failing(0, 200);
+        trial.putAt(20, query("errors", BY_DOMAIN, 60, 5));
+        trial.putAt(90, rule("errors", BY_DOMAIN, 60, 5, 0));
+        trial.hubs().runUntil(105);
+
+        assertThat(trial.pagesOf("errors")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 5", "30, 30"})
+    void aNewSlidingWindowIsNotJudgedOnItsFirstSeconds(int oldWindow, int oldSlide) throws InterruptedException {
+        RuleTrial trial = failing(80, 84);
+        trial.putAt(20, rule("rate", RATE, oldWindow, oldSlide, 0));
+        trial.putAt(77, rule("rate", RATE, 60, 5, 0));
+        trial.hubs().runUntil(160);
+
+        assertThat(trial.pagesOf("rate")).isEmpty();
+    }
+
+    @Test
+    void oldAndNewWindowsThatEndSideBySideDoNotEndEachOthersPage() throws InterruptedException {
+        var trial = new RuleTrial(_ -> List.of(new Requests("shop", 200, 1, 10)));
+        String few = "SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n < %d";
+        trial.putAt(20, rule("few", few.formatted(1_000), 60, 5, 0));
+        trial.putAt(87, rule("few", few.formatted(10), 10, 5, 0));
+        trial.hubs().runUntil(180);
+
+        assertThat(trial.pagesOf("few")).hasSize(2).last().matches(second -> 150 <= second && second <= 165);
+    }
+
+    private static RuleTrial failing(int from, int until) {
+        return new RuleTrial(
+                second -> List.of(new Requests("shop", from <= second && second < until ? 500 : 200, 1, 20)));
+    }
+}
