@@ -52,6 +52,7 @@ public final class CatalogWriter {
     private final LookupUploadManager lookups;
     private final HubRemovalTracker removal;
     private final StoredConfirmations confirmations;
+    private final ChangeAnnouncements announcements;
     private final TimedWaits waits = new TimedWaits();
 
     private long clearedAt;
@@ -77,6 +78,7 @@ public final class CatalogWriter {
         this.answers = answers;
         this.polledAt = polledAt;
         lookups = new LookupUploadManager(catalogStore::catalog);
+        announcements = new ChangeAnnouncements(this, catalogStore::catalog);
         removal = new HubRemovalTracker(self, parts.store());
         quorum = new CatalogQuorum(links, isSureOfFleet, parts.draft(), parts.random());
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
@@ -143,6 +145,7 @@ public final class CatalogWriter {
                 .map(DeletedIds::of)
                 .toList());
         removeOldTombstones(deadline);
+        announcements.removeOld(sealed, deadline);
         if (lookups.hasOutdatedUploads()) {
             var _ = awaitChanges(deadline)
                     .thenAccept(isCurrent -> remove(lookups.takeUnneeded(isCurrent && hearsEveryHub(), sealed)));
@@ -170,6 +173,10 @@ public final class CatalogWriter {
 
     void remove(List<QueryDefinition> entries) {
         learn(entries.stream().map(DeletedIds::of).toList());
+    }
+
+    ChangeAnnouncements announcements() {
+        return announcements;
     }
 
     public LookupIndex lookups() {
@@ -204,6 +211,13 @@ public final class CatalogWriter {
     /** The same, with the changes that any one site has, though they were never acknowledged. */
     CompletableFuture<Boolean> awaitEverySite(long deadline) {
         return waits.await(quorum.readEverySite(deadline), deadline);
+    }
+
+    /** The same, with the other hub's changes too. */
+    CompletableFuture<Boolean> awaitEveryNode(long deadline) {
+        return links.peer().name().isEmpty()
+                ? awaitEverySite(deadline)
+                : awaitEverySite(deadline).thenCombine(awaitOtherHub(List.of(), deadline), Boolean::logicalAnd);
     }
 
     /** The same for a one-time question, which does not wait for a quorum that is out of reach. */

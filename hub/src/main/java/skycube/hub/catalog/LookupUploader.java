@@ -28,11 +28,12 @@ public final class LookupUploader {
         // The other hub may just have taken an upload, which this one must come after.
         return writer.awaitChanges(now.elapsed() + CONFIRM_MILLIS)
                 .thenCompose(isCurrent -> isCurrent
-                        ? putAsKnown(name, content, owner, now.elapsed() + confirmMillis)
+                        ? putAsKnown(name, content, owner, false, now.elapsed() + confirmMillis)
                         : completedFuture(new LookupChangeResult.Unconfirmed()));
     }
 
-    private CompletableFuture<LookupChangeResult> putAsKnown(String name, byte[] content, String owner, long deadline) {
+    private CompletableFuture<LookupChangeResult> putAsKnown(
+            String name, byte[] content, String owner, boolean isAnnounced, long deadline) {
         if (LookupPiece.isBoard(name) && content.length > 0 && !writer.isOn(Feature.BOARDS)) {
             return completedFuture(new LookupChangeResult.UpgradeUnconfirmed());
         }
@@ -41,9 +42,21 @@ public final class LookupUploader {
             // The caller has checked the client's right to a lookup that had another owner, or none.
             return completedFuture(new LookupChangeResult.Unconfirmed());
         }
-        byte[] known = writer.lookups().latest(name).map(LookupUpload::content).orElse(new byte[0]);
-        if (!Arrays.equals(content, known)
-                && writer.tryAddUpload(name, content, owner).orElse(null) instanceof String refusal) {
+        Optional<LookupUpload> known = writer.lookups().latest(name);
+        boolean isNews =
+                !Arrays.equals(content, known.map(LookupUpload::content).orElse(new byte[0]))
+                        || writer.announcements()
+                                .mayLackChangeAfter(
+                                        name, known.map(LookupUpload::createdAt).orElse(Long.MIN_VALUE));
+        if (isNews && !isAnnounced) {
+            return writer.announcements()
+                    .announce(
+                            ChangeAnnouncements.nameOfLookup(name),
+                            deadline,
+                            new LookupChangeResult.Unconfirmed(),
+                            () -> putAsKnown(name, content, owner, true, deadline));
+        }
+        if (isNews && writer.tryAddUpload(name, content, owner).orElse(null) instanceof String refusal) {
             return completedFuture(new LookupChangeResult.NoRoom(refusal));
         }
         List<QueryDefinition> pieces =

@@ -35,12 +35,13 @@ public final class QueryDeleter {
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         return writer.awaitChanges(deadline)
                 .thenCompose(isCurrent -> isCurrent
-                        ? deleteAsKnown(name, id, mayDelete, deadline)
+                        ? deleteAsKnown(name, id, mayDelete, OptionalLong.empty(), deadline)
                         : completedFuture(DeletionResult.UNCONFIRMED));
     }
 
+    /** @param announced the query whose deletion a quorum knows of. All is checked again after that wait. */
     private CompletableFuture<DeletionResult> deleteAsKnown(
-            String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, long deadline) {
+            String name, OptionalLong id, Predicate<QueryDefinition> mayDelete, OptionalLong announced, long deadline) {
         NameIndex names = catalogStore.names();
         QueryDefinition target = id.isPresent()
                 ? withId(name, id.getAsLong())
@@ -60,6 +61,15 @@ public final class QueryDeleter {
         }
         if (id.isEmpty() && mayRepeatAnotherDeletion(name, target)) {
             return completedFuture(DeletionResult.AMBIGUOUS);
+        }
+        OptionalLong targetId = OptionalLong.of(target.id());
+        if (!announced.equals(targetId)) {
+            return writer.announcements()
+                    .announce(
+                            ChangeAnnouncements.nameOf(target),
+                            deadline,
+                            DeletionResult.UNCONFIRMED,
+                            () -> deleteAsKnown(name, id, mayDelete, targetId, deadline));
         }
         QueryDefinition tombstone = target.tombstone(name, names.timeOfNextChange(target.name(), writer.time()));
         writer.learn(List.of(tombstone));

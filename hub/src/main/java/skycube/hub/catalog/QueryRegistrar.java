@@ -68,6 +68,8 @@ public final class QueryRegistrar {
             return registerAsKnown(request, requireRoom, deadline);
         }
         return awaitChangesAndTime(deadline)
+                .thenCompose(isCurrent -> awaitDeletions(
+                        isCurrent, Stream.ofNullable(catalogStore.byName().get(request.name())), deadline))
                 .thenCompose(isCurrent -> isCurrent
                         ? catalogStore.byName().get(request.name()) instanceof QueryDefinition holder
                                         && mayReplace.test(holder)
@@ -80,6 +82,7 @@ public final class QueryRegistrar {
     public CompletableFuture<Boolean> confirmAll(Now now) {
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         return writer.awaitChanges(deadline)
+                .thenCompose(isCurrent -> awaitDeletions(isCurrent, catalogStore.byName().values().stream(), deadline))
                 .thenCompose(isCurrent -> isCurrent
                         ? writer.awaitStored(List.copyOf(catalogStore.byName().values()), deadline)
                         : completedFuture(false));
@@ -99,6 +102,12 @@ public final class QueryRegistrar {
             requireFit.run();
             return replace(request, history, deadline);
         });
+    }
+
+    /** A query is not acknowledged while a deletion of it that got 503 may be on its way. */
+    private CompletableFuture<Boolean> awaitDeletions(
+            boolean isCurrent, Stream<QueryDefinition> queries, long deadline) {
+        return isCurrent ? writer.announcements().awaitDeletionsOf(queries, deadline) : completedFuture(false);
     }
 
     private CompletableFuture<Boolean> awaitChangesAndTime(long deadline) {
