@@ -102,6 +102,12 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
             terminal.remark(
                     "Some files differ from the queries of their names. --replace would replace those, and keep their answers.");
         }
+        steps.values().stream()
+                .filter(step -> step.outcome == Outcome.UNCHANGED
+                        && listed.get(step.name) instanceof JsonNode query
+                        && query.path("has_outdated_lookup").asBoolean())
+                .forEach(step -> terminal.remark(step.name
+                        + " keeps an older version of a lookup. Any edit of its file gives it the present one."));
         if (isDryRun) {
             terminal.remark("This was a dry run, so nothing was changed.");
         }
@@ -147,9 +153,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
                 .filter(since -> since >= query.get("from").asLong())
                 .forEach(since -> definition.put("since", since));
         boolean isSame = wanted.equals(QuerySettings.read(ConfigValueReader.root(definition)));
-        boolean isStale = query.path("has_outdated_lookup").asBoolean()
-                || query.path("has_undecided_replacement").asBoolean();
-        if (isSame && !(replace && isStale)) {
+        if (isSame && !(replace && query.path("has_undecided_replacement").asBoolean())) {
             return Outcome.UNCHANGED;
         }
         return replace ? Outcome.REPLACED : Outcome.DIFFERS;

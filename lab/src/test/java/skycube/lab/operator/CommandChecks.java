@@ -360,8 +360,9 @@ abstract class CommandChecks {
                 .isEqualTo("second");
         assertThat(east.read("/v1/queries/pinned" + window).at("/rows/0/label").asText())
                 .isEqualTo("first");
-        assertThat(run("query", "apply", folder.toString(), "--replace").out())
-                .isEqualTo("unchanged follows\nreplaced  pinned\n");
+        var again = run("query", "apply", folder.toString(), "--replace");
+        assertThat(again.out()).isEqualTo("unchanged follows\nunchanged pinned\n");
+        assertThat(again.err()).contains("pinned keeps an older version of a lookup");
         putEditions(east, "other\nthird\n");
         assertThat(east.read("/v1/queries/follows").path("has_outdated_lookup").asBoolean())
                 .isTrue();
