@@ -129,7 +129,8 @@ class CatalogBoundsTest {
         assertThat(site(0).catalog().all())
                 .hasSize(1_000 + NAME_DIGESTS)
                 .noneMatch(one -> one.name().equals("old"));
-        assertThat(site(0).catalog().entries()).hasSize(1_000 + 2 + NAME_DIGESTS);
+        // Beside the fleet, there are the ids of the oldest queries, and those of the deletions' announcements.
+        assertThat(site(0).catalog().entries()).hasSize(1_000 + 3 + NAME_DIGESTS);
 
         hubs.machine(EAST).kill();
         hubs.machine(WEST).kill();
