@@ -43,7 +43,7 @@ record LostStateCheck(
 
     /** Of two shippers that have both just found a log to be new, this lets only one send it. Its lines must be in the backlog. */
     void claim(List<Long> marks) throws IOException, InterruptedException {
-        checkpoint.marksToAsk().addAll(readAhead.during(() -> fingerprints.claim(marks)));
+        checkpoint.marksToAsk().addAll(readAhead.during(() -> fingerprints.claim(marks, checkpoint.producer())));
         run();
     }
 

@@ -201,6 +201,7 @@ public final class Shipper implements Closeable {
         long countedBefore = rejectedLines.countedLines();
         if (!isIdle) {
             PendingBatch batch = assembler.of(batchLines.parts());
+            delivery.fingerprints().addUnclaimed(logs.takeMarksToClaim());
             if (delivery.fingerprints().needsClaim(batch.marksToSet())) {
                 checkpoint.spoolFile().putBack(batchLines, backlog);
                 checkpoint.save();

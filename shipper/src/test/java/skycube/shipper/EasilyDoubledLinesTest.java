@@ -105,6 +105,47 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     }
 
     @Test
+    void aClaimThatGotNoAnswerIsLostToAnotherShippers() throws Exception {
+        serve(log, 0, 2);
+        var isOtherDue = new AtomicBoolean(true);
+        nodes = List.of(batch -> {
+            if (batch.sequence() > 0 && isOtherDue.getAndSet(false)) {
+                assertThatCode(this::shipFromAnotherMachine).doesNotThrowAnyException();
+                return new RetryingSender.Reply(503, "", 0);
+            }
+            return site.post(batch);
+        });
+
+        assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aClaimWhoseAnswerWasLostIsStillTheShippersOwn() throws Exception {
+        serve(log, 0, 2);
+        var isLossDue = new AtomicBoolean(true);
+        nodes = List.of(batch -> {
+            RetryingSender.Reply reply = site.post(batch);
+            return batch.sequence() > 0 && isLossDue.getAndSet(false) ? RetryingSender.Reply.none("lost") : reply;
+        });
+
+        assertThat(ship()).isEmpty();
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void ofTwoShippersThatBeginOnAnEmptyLogOnlyOneSendsIt() throws Exception {
+        Files.createFile(log);
+        try (Shipper second = start()) {
+            serve(log, 0, 2);
+            shipFromAnotherMachine();
+
+            assertThatThrownBy(() -> second.run(true)).hasMessageContaining("the site has lines of this log already");
+        }
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
     void oneThatWasRefusedAmidTheOthersClaimsAsksForEveryLogAgain() throws Exception {
         arguments = List.of(log, log.resolveSibling("other.log"));
         for (Path each : arguments) {

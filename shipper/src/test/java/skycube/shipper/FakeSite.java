@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -50,7 +48,7 @@ final class FakeSite implements RetryingSender.Destination {
     private final Map<String, RetryingSender.Reply> receipts = new HashMap<>();
     private final Map<String, Long> givenBackAt = new HashMap<>();
     private final String name;
-    private final Set<String> marks = new HashSet<>();
+    private final Map<String, Long> marks = new HashMap<>();
     private final Map<String, Batch> newestByProducer = new HashMap<>();
 
     FakeSite(String name) {
@@ -67,11 +65,13 @@ final class FakeSite implements RetryingSender.Destination {
             return new RetryingSender.Reply(421, "{\"site\": \"" + name + "\"}", 0);
         }
         if (isMark) {
-            boolean isKnown = batch.sequence() != 1 && marks.contains(batch.producer());
+            long first = marks.getOrDefault(batch.producer(), batch.sequence());
+            boolean isKnown = batch.sequence() != 1 && first != batch.sequence();
             if (batch.sequence() > 0) {
-                marks.add(batch.producer());
+                marks.putIfAbsent(batch.producer(), batch.sequence());
             }
-            return new RetryingSender.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
+            return new RetryingSender.Reply(
+                    isKnown ? 409 : 400, "{\"rejected_count\": 0, \"newest_sequence\": %d}".formatted(first), 0);
         }
         Batch newest = newestByProducer.get(batch.producer());
         if (newest == null || batch.sequence() > newest.sequence()) {

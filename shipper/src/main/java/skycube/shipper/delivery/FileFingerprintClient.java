@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,8 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import skycube.cube.Digest;
 
 /**
  * Has the site remember a fingerprint of the start of each file whose lines it is sent. A shipper with a new state asks
@@ -28,14 +31,14 @@ public final class FileFingerprintClient {
     /** The caller notes the answers after this many, so that a restart does not begin anew. */
     private static final int ROUNDS_OF_ASKING = 16;
 
-    /** The number of a request that sets a mark, and says whether it was set before. */
-    private static final long ASK_AND_SET = 2;
+    /** A request with this number or a higher one sets a mark, and is a conflict if a request with another number has set it. */
+    private static final long FIRST_CLAIMANT = 3;
 
     private static final byte[] NO_RECORDS = Zstd.compress(new byte[] {'\n'});
 
     private final RetryingSender sender;
 
-    /** The site lacked these marks when it was asked. */
+    /** The site lacked these marks when it was asked, or was not asked for them. */
     private final Set<Long> unclaimed = new TreeSet<>();
 
     private String askedSite = Batch.NO_SITE;
@@ -109,28 +112,49 @@ public final class FileFingerprintClient {
         return marks.stream().anyMatch(unclaimed::contains);
     }
 
+    /** Has those marks claimed before their lines are sent, although the site was not asked for them. */
+    public void addUnclaimed(List<Long> marks) {
+        unclaimed.addAll(marks);
+    }
+
     /**
-     * Sets the marks that the site lacked when it was asked, and returns those that another shipper has set since. A repeated
-     * request would meet its own mark, so each gets one try. If that fails, {@link #set} sees to the mark.
-     * All shippers claim in one order and stop at a loss, so that two do not each win a part and both give up.
+     * Sets the marks that are unclaimed, and returns those that another shipper has set. All shippers claim in one order and stop at a loss,
+     * so that two do not each win a part and both give up.
      */
-    public List<Long> claim(List<Long> marks) throws InterruptedException {
-        String site = askedSite;
+    public List<Long> claim(List<Long> marks, String producer) throws InterruptedException {
+        long claimant = FIRST_CLAIMANT + (Digest.of(producer) >>> 12);
         var left = new TreeSet<>(marks);
         left.retainAll(unclaimed);
-        var replies = new HashMap<Long, RetryingSender.Reply>();
-        while (!left.isEmpty() && replies.values().stream().noneMatch(reply -> reply.status() == 409)) {
-            long first = left.removeFirst();
-            RetryingSender.Reply toFirst = sender.tryPost(request(first, ASK_AND_SET, site));
-            replies.put(first, toFirst);
-            if (toFirst.status() != 409) {
-                replies.putAll(tryTogether(left, ASK_AND_SET, site));
+        var unanswered = new HashSet<Long>();
+        var lost = new TreeSet<Long>();
+        BiConsumer<Long, RetryingSender.Reply> onReply = (mark, reply) -> {
+            if (reply.mayPass()) {
+                unanswered.add(mark);
+            } else if (reply.status() == 421 && reply.json().has("site")) {
+                askedSite = reply.json().path("site").asText();
+            } else {
+                // A site that does not know who has set the mark may have taken an earlier try.
+                boolean mayBeOwn = unanswered.contains(mark)
+                        && reply.json().path("newest_sequence").asLong() < FIRST_CLAIMANT;
+                if (reply.status() == 409 && !mayBeOwn) {
+                    lost.add(mark);
+                }
+                left.remove(mark);
+                unclaimed.remove(mark);
             }
-            left.removeAll(replies.keySet());
+        };
+        while (!left.isEmpty() && lost.isEmpty()) {
+            long first = left.first();
+            RetryingSender.Answer answer = sender.postUntilAnswered(request(first, claimant, askedSite));
+            if (answer.failures() > 0) {
+                unanswered.add(first);
+            }
+            onReply.accept(first, answer.reply());
+            if (lost.isEmpty() && !left.contains(first)) {
+                tryTogether(left, claimant, askedSite).forEach(onReply);
+            }
         }
-        unclaimed.removeAll(replies.keySet());
-        replies.values().removeIf(reply -> reply.status() != 409);
-        return replies.keySet().stream().sorted().toList();
+        return List.copyOf(lost);
     }
 
     /** Each request waits for a commit of the site's log, so thousands of them would take minutes one by one. */

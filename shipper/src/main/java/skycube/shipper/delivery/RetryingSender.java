@@ -107,7 +107,7 @@ public final class RetryingSender {
         Reply sendTo(Destination node) throws InterruptedException;
     }
 
-    private record Answer(Reply reply, int failures) {}
+    record Answer(Reply reply, int failures) {}
 
     private final List<Destination> nodes;
     private final Sleeper sleeper;
@@ -122,8 +122,7 @@ public final class RetryingSender {
 
     /** @throws ShipperStopException if the site refuses for a reason that only an operator can mend */
     public BatchVerdict deliver(Batch batch) throws InterruptedException {
-        Answer answer = send("Batch " + batch.sequence(), to -> to.post(batch), Integer.MAX_VALUE);
-        nodes.stream().filter(other -> other != nodes.get(node)).forEach(Destination::abandon);
+        Answer answer = postUntilAnswered(batch);
         Reply reply = answer.reply();
         if (reply.status() == 421 && reply.json().has("site")) {
             return new BatchVerdict.OtherSite(reply.json().path("site").asText(), answer.failures() == 0);
@@ -176,11 +175,10 @@ public final class RetryingSender {
         return send("", to -> to.changeLease(change), 1).reply();
     }
 
-    /** One try, after whose failure the next request goes to another node. */
-    Reply tryPost(Batch request) throws InterruptedException {
-        Reply reply = send("", to -> to.post(request), 1).reply();
-        nodes.forEach(Destination::abandon);
-        return reply;
+    Answer postUntilAnswered(Batch batch) throws InterruptedException {
+        Answer answer = send("Batch " + batch.sequence(), to -> to.post(batch), Integer.MAX_VALUE);
+        nodes.stream().filter(other -> other != nodes.get(node)).forEach(Destination::abandon);
+        return answer;
     }
 
     /** One try at the node that answered last, for requests that may be repeated in any order. */

@@ -53,6 +53,11 @@ final class FileFingerprints {
         return text.hasRecordBefore(text.end()) ? text.openingHashes() : text.hashesOfFirstLines(OPENING_LINES);
     }
 
+    /** Whether the file is long enough to have its final mark. */
+    static boolean hasWholeOpening(LogFile file, LineFormat format) throws IOException {
+        return beginningOf(file, Long.MAX_VALUE, format).hasWholeOpening();
+    }
+
     /** Where a file's records begin depends on the format, which may have changed since the file was begun. */
     static List<Reread> rereadIn(LineFormat format, LogFile file, ProgressTable table) throws IOException {
         var changed = new ArrayList<Reread>();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.formats.LineBoundaries;
 import skycube.shipper.files.FolderSearch;
+import skycube.shipper.files.ListedFile;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.LogFinder;
 import skycube.shipper.files.LogLocks;
@@ -50,6 +52,8 @@ public final class LogFollower implements Closeable {
     private final List<Path> logs;
     private final Set<Path> earlierLogs;
     private final ProgressTable progress;
+    private final Set<Path> shortNewLogs = new HashSet<>();
+    private final List<Long> marksToClaim = new ArrayList<>();
     private final FileFingerprints fingerprints = new FileFingerprints();
     private final LogLocks locks;
     private final OpenFiles files;
@@ -192,6 +196,16 @@ public final class LogFollower implements Closeable {
         }
     }
 
+    /**
+     * The marks of new logs that were too short to be recognised at the start, and no longer are. Another shipper may have begun such a log
+     * too.
+     */
+    public List<Long> takeMarksToClaim() {
+        List<Long> marks = List.copyOf(marksToClaim);
+        marksToClaim.clear();
+        return marks;
+    }
+
     /** Counts all that the files hold as read. */
     public void skip(List<LogFile> someFiles) throws IOException {
         for (LogFile file : someFiles) {
@@ -214,7 +228,13 @@ public final class LogFollower implements Closeable {
         if (isFirstStart) {
             LOG.info("{} holds no state, so each log is sent from its start", options.state());
         }
+        logs().stream().filter(this::isNew).forEach(shortNewLogs::add);
         for (LogFile file : found) {
+            if (shortNewLogs.contains(file.listed().log())
+                    && file.listed().role() != ListedFile.Role.ROTATED
+                    && FileFingerprints.hasWholeOpening(file, options.format())) {
+                shortNewLogs.remove(file.listed().log());
+            }
             if (!earlierLogs.contains(file.listed().log())
                     && FileFingerprints.isWorthAskingFor(file.listed())
                     && !progress.knowsFirstRecordOf(file)) {
@@ -244,12 +264,17 @@ public final class LogFollower implements Closeable {
     private List<RawLineChunk> chunksOf(LinesRead lines) throws IOException {
         var chunks = new ArrayList<RawLineChunk>();
         for (LinesRead.Part part : lines.parts()) {
+            boolean needsClaim = part.text().hasWholeOpening()
+                    && shortNewLogs.remove(part.file().listed().log());
+            if (needsClaim) {
+                marksToClaim.add(part.text().openingHashes().getLast());
+            }
             chunks.add(new RawLineChunk(
                     part.file().listed().log().toString(),
                     headers.putBefore(part),
                     RawLineChunk.Origin.LOG,
                     part.text().openingHashes(),
-                    fingerprints.takeDue(part.text(), System.nanoTime())));
+                    fingerprints.takeDue(part.text(), System.nanoTime()) || needsClaim));
         }
         return chunks;
     }

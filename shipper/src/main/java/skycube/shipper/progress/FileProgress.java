@@ -241,6 +241,12 @@ public final class FileProgress {
         return hashesUpTo(line -> isInOpening(line.end()), LineFormat.CONVINCING_LINES);
     }
 
+    /** Whether further lines would add nothing to {@link #openingHashes}. */
+    public boolean hasWholeOpening() {
+        return openingHashes().size() == LineFormat.CONVINCING_LINES
+                || (end() >= firstRecordEnd && !isInOpening(end()));
+    }
+
     /** What {@link #openingHashes} could give under any format. It is for a text in which no record was found. */
     public List<Long> hashesOfFirstLines(int count) {
         return hashesUpTo(_ -> true, count);

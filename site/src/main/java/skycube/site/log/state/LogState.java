@@ -353,15 +353,9 @@ public final class LogState {
     /** A batch without records takes no position, and its number stays free. */
     private Outcome takeEmpty(Submission submission) {
         if (submission.sender() instanceof Sender sender && sender.isMark()) {
-            // Sequence 0 asks for the mark, 1 sets it, and 2 does both in one step.
-            boolean wasSet = fingerprints.contains(sender.producer());
-            if (sender.sequence() > 0) {
-                fingerprints.set(
-                        sender.producer(),
-                        Math.max(sealedBefore, submission.context().clockMillis()));
-            }
-            if (wasSet && sender.sequence() != 1) {
-                return new Conflict(1);
+            long nowMillis = Math.max(sealedBefore, submission.context().clockMillis());
+            if (fingerprints.take(sender, nowMillis).orElse(null) instanceof Conflict conflict) {
+                return conflict;
             }
         }
         return new Receipt(position, 0, 0, sealedBefore, submission.rejected(), submission.rejectedCount());

@@ -99,6 +99,13 @@ class LogStateTest {
     }
 
     @Test
+    void aClaimThatIsRepeatedIsToldFromAnothers() {
+        assertThat(mark("a", 77)).isInstanceOf(Receipt.class);
+        assertThat(mark("a", 78)).isEqualTo(new Conflict(77));
+        assertThat(mark("a", 77)).isInstanceOf(Receipt.class);
+    }
+
+    @Test
     void aProducerIsRememberedForSevenDaysAndNotForEver() {
         save(new Sender("p", 5, 99), START);
         apply(new Command.Seal(START + Duration.ofDays(7).toMillis() + 5_000, 0));

@@ -1,0 +1,21 @@
+# Two shippers sent one log for good
+
+Area: clients and tests.
+
+**Found** by an independent test of what the manual admitted (`two-shippers-double-log`). It took an empty log at both starts, or a 503 at their claims.
+
+**Cause.** A claim of a file's mark got one try, since [a repeat would have met its own mark](../0.3.0/two-shippers-start-together.md). And only marks that had been asked for were claimed, of which an empty log has none.
+
+**Fix.** A claim's number now stands for its shipper, and the site remembers the number that first set each mark. So a claim is repeated until it is answered. A new log that was too short at the start is claimed at its fourth line.
+
+| option | why not |
+| --- | --- |
+| store the number in the checkpoint | A new format, for a value that matters for seconds. A node that lacks it says so, and the shipper then does as before |
+| claim every new file | Idle servers can log the same health checks. They would stop at some nightly rotation |
+| claim from the first line | The same, for a whole fleet at its first start |
+
+**Cost.** Up to three lines count twice before the loser stops.
+
+**What remains.** A second shipper is not noticed if it begins with `--from-end`, or on an empty file of a log that the first has long followed.
+
+**Tests.** Three in `EasilyDoubledLinesTest`, from `aClaimThatGotNoAnswerIsLostToAnotherShippers` on, and `LogStateTest.aClaimThatIsRepeatedIsToldFromAnothers`.
