@@ -55,7 +55,9 @@ public record NodeSetup(
                 credentials.history().formerClusters().stream()
                         .map(former -> ownerName(identity, former))
                         .toList());
-        return new NodeSetup(topology, identity, credentials, DataFolder.lock(data, owner, FOLDER_ADVICE), bindHost);
+        DataFolder folder = DataFolder.lock(data, owner, FOLDER_ADVICE);
+        NativeLibraryFolder.chooseFor(folder);
+        return new NodeSetup(topology, identity, credentials, folder, bindHost);
     }
 
     private static String ownerName(Identity identity, ClusterId cluster) {

@@ -36,7 +36,7 @@ final class ChildProcess {
 
     /** Returns once the child is confined and ready. */
     static ChildProcess start(DuckDbPool.Limits limits, ChildClassPath code) throws IOException {
-        Path folder = Files.createTempDirectory("skycube-duckdb");
+        Path folder = ChildProcesses.newLibraryFolder();
         var ready = new CompletableFuture<Void>().orTimeout(START_SECONDS, TimeUnit.SECONDS);
         try {
             var builder = new ProcessBuilder(command(limits, folder, code.prepareIn(folder)))

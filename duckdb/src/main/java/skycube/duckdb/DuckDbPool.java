@@ -264,7 +264,7 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
     private void runChild(Runnable afterStart) {
         ChildProcess child;
         try {
-            child = ChildProcess.start(limits, CHILD_CODE);
+            child = ChildProcesses.start(limits, CHILD_CODE);
             giveBack(child);
         } catch (IOException e) {
             failedStart.set(e);

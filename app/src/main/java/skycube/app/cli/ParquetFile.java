@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import skycube.app.CommandFailure;
+import skycube.app.NativeLibraryFolder;
 import skycube.app.http.Json;
 import skycube.cube.FileOperations;
 
@@ -59,6 +60,7 @@ final class ParquetFile implements Closeable {
 
     /** It overwrites the drafts that an interrupted export has left in that folder. */
     ParquetFile(Path folder, String source) throws IOException {
+        NativeLibraryFolder.choose();
         rowsDraft = folder.toAbsolutePath().resolve("." + source + ".rows-draft");
         parquetDraft = rowsDraft.resolveSibling("." + source + ".parquet-draft");
         rows = Json.MAPPER

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.NodeSetup;
 import skycube.app.security.AuditLog;
+import skycube.duckdb.ChildProcesses;
 
 /** Which handler serves which request, and who may ask. Complete it before the server starts. */
 public final class Routes {
@@ -77,11 +78,13 @@ public final class Routes {
     /** @param role gives {@code leader}, {@code follower} or {@code hub}, or throws a 503 that says why not */
     public Routes health(Supplier<String> role) {
         var shared = new RequestCoalescer<>(role, Duration.ZERO);
-        return add(
-                "GET",
-                "/health",
-                Access.PUBLIC,
-                call -> call.reply(200, Json.object().put("role", shared.await(call))));
+        return add("GET", "/health", Access.PUBLIC, call -> {
+            String served = shared.await(call);
+            ChildProcesses.whyNoneStarts().ifPresent(reason -> {
+                throw new Problem(503, reason);
+            });
+            call.reply(200, Json.object().put("role", served));
+        });
     }
 
     /** @param source adds the role's metrics to those of every process */

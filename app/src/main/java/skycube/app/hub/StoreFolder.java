@@ -9,6 +9,7 @@ import java.util.List;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import skycube.app.CommandFailure;
+import skycube.app.NativeLibraryFolder;
 import skycube.cube.CorruptException;
 import skycube.cube.FileOperations;
 
@@ -31,7 +32,7 @@ record StoreFolder(Path data) {
      * crash if anything were written over it. In a temporary folder, a kill at this moment would leave a copy for good.
      */
     void loadNativeLibrary() throws IOException {
-        Path folder = Files.createDirectories(data.resolve("native"));
+        Path folder = NativeLibraryFolder.orTemporary(data.resolve("native"));
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();
         for (Path file : FileOperations.list(folder)) {

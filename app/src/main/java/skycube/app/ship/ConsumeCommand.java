@@ -19,6 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.CommandFailure;
+import skycube.app.NativeLibraryFolder;
 import skycube.app.Subcommand;
 import skycube.formats.StockFormats;
 import skycube.kafka.KafkaSource;
@@ -87,6 +88,7 @@ public final class ConsumeCommand implements Subcommand, Callable<Integer> {
     }
 
     private List<String> consume() throws IOException, InterruptedException {
+        NativeLibraryFolder.choose();
         var senders = site.senders(site.token(!once));
         var source = new KafkaSource(new SourceOptions(
                 topic,

@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.CommandFailure;
 import skycube.app.DataFolder;
+import skycube.app.NativeLibraryFolder;
 import skycube.app.Subcommand;
 import skycube.app.topology.Address;
 import skycube.formats.LineFormat;
@@ -136,6 +137,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         IngestToken token = site.token(!once);
         var sending = new SendOptions(site.nodes(), site.senders(token), !noLease, oldLines, resendRejected);
         DataFolder folder = DataFolder.lock(state, "shipper");
+        NativeLibraryFolder.chooseFor(folder);
         var options = new FollowOptions(files, folder.path(), token.text(), lineFormat, fromEnd, whenUnsure);
         try (var shipper = new Shipper(options, sending, Limits.USUAL);
                 var _ = metricsAddress == null
