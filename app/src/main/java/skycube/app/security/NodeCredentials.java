@@ -44,10 +44,19 @@ public final class NodeCredentials {
         httpsKeys = https
                 ? Optional.of(keys(secrets.httpsCredential(node), Authority.httpsSubject(node)))
                 : Optional.empty();
-        isOfAddedSite = SecretsFolder.read(secrets.credential(node)).lines().anyMatch(Provisioning.ADDED_SITE::equals);
+        List<String> lines =
+                SecretsFolder.read(secrets.credential(node)).lines().toList();
+        isOfAddedSite = lines.contains(Provisioning.ADDED_SITE)
+                || !(lines.contains(Provisioning.FOUNDING_SITE) || wasIssuedWithAuthority());
     }
 
-    /** Whether {@code init} knew that this node's site is no founding one. The node's own topology may fail to say so. */
+    /** Earlier releases did not say in a credential that its site is a founding one. The first {@code init} issued all at one instant. */
+    private boolean wasIssuedWithAuthority() {
+        Instant issuedAt = Authority.issuedAt(nodeKeys.inUse().certificate());
+        return trust.current().authorities().stream().map(Authority::issuedAt).anyMatch(issuedAt::equals);
+    }
+
+    /** Whether this node's credential fails to show that its site is a founding one. The node's own topology may fail to say so. */
     public boolean isOfAddedSite() {
         return isOfAddedSite;
     }

@@ -21,6 +21,9 @@ public final class Provisioning {
     /** A line in the credential of each node of a site that joins a running cluster. PEM readers skip it. */
     static final String ADDED_SITE = "added site";
 
+    /** The line for each node of any other site. */
+    static final String FOUNDING_SITE = "founding site";
+
     private final Topology topology;
     private final SecretsFolder secrets;
     private final Instant now;
@@ -114,8 +117,9 @@ public final class Provisioning {
                 secrets.credential(node),
                 renew,
                 () -> secrets.authority().issue(identity, issuedAt, life).pem()
-                        + (identity.role() == Identity.Role.HUB ? former.pem() : "")
-                        + (addedSites.contains(identity.member()) ? ADDED_SITE + "\n" : ""));
+                        + (identity.role() == Identity.Role.HUB
+                                ? former.pem()
+                                : (addedSites.contains(identity.member()) ? ADDED_SITE : FOUNDING_SITE) + "\n"));
         write(
                 secrets.httpsCredential(node),
                 renew,

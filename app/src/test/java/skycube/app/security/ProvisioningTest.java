@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,24 @@ class ProvisioningTest {
                         .endsWith("------");
             }
         }
+    }
+
+    @Test
+    void aCredentialOfAnEarlierReleaseIsAFoundersOnlyIfItIsAsOldAsTheAuthority() {
+        Path file = cluster.secrets().credential("gru-2");
+        var identity = new Identity(Identity.Role.SITE, "gru", "gru-2");
+        BooleanSupplier isAdded = () -> new NodeCredentials(cluster.secrets(), identity, false).isOfAddedSite();
+        SecretsFolder.write(file, SecretsFolder.read(file).replace(Provisioning.FOUNDING_SITE, ""));
+        assertThat(isAdded.getAsBoolean()).isFalse();
+
+        String later = cluster.authority()
+                .issue(identity, Instant.now().plusSeconds(5), Duration.ofDays(1))
+                .pem();
+        SecretsFolder.write(file, later);
+        assertThat(isAdded.getAsBoolean()).isTrue();
+
+        SecretsFolder.write(file, later + Provisioning.FOUNDING_SITE + "\n");
+        assertThat(isAdded.getAsBoolean()).isFalse();
     }
 
     @Test

@@ -71,8 +71,8 @@
  *       or was never added. A site that is out of service and that the hub's file does not list gets no queries or
  *       lookups.
  *   <li><b>A site that the fleet does not list</b> answers batches with 503 until it is added. So does an added one,
- *       until a hub has followed its log. It knows that it is one by its {@code since}, or by a line that {@code init}
- *       writes into its nodes' certificate files.
+ *       until a hub has followed its log. It knows that it is one by its {@code since}, or because its nodes' certificate
+ *       files do not show that it is a founding site.
  * </ul>
  */
 package skycube.hub.fleet;
