@@ -34,6 +34,7 @@ public final class Session {
     private final Deque<Definitions> unstored = new ArrayDeque<>();
 
     private final CatalogSender sender;
+    private final NewMessageGate gate = new NewMessageGate();
     private final PeerClockTranslator peersTime = new PeerClockTranslator();
 
     private RecentPieces sentPieces = RecentPieces.NONE;
@@ -75,6 +76,7 @@ public final class Session {
         this.greetedWith = catalog;
         this.reachesOtherHub = reachesOtherHub;
         this.sender = new CatalogSender(catalog);
+        followFleet(catalog, now);
         send(new Hello(self, term, catalog.digest(), catalog.fleetDigest(), reachesOtherHub), now);
     }
 
@@ -181,12 +183,16 @@ public final class Session {
     }
 
     public void send(Message message, Now now) {
-        transmit(MessageCodec.encode(message), now);
+        sendEncoded(MessageCodec.encode(message), now);
     }
 
     /** Sends what {@link MessageCodec#encode} has given, perhaps on another thread. */
     public void sendEncoded(byte[] message, Now now) {
-        transmit(message, now);
+        if (!gate.holds(message)) {
+            transmit(message, now);
+        } else if (gate.isOverfull()) {
+            connection.close();
+        }
     }
 
     /** Returns whether the session has handled the message itself. */
@@ -253,6 +259,7 @@ public final class Session {
 
     /** The same, with an encoder that other sessions share. */
     public void offer(Catalog durable, boolean addsNews, CatalogPieceEncoder encoder, Now now) {
+        followFleet(durable, now);
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
         keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
         boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
@@ -260,7 +267,10 @@ public final class Session {
             var encoded = encoder.encode(
                     message,
                     sentPieces,
-                    durable.fleet().filter(Feature.CATALOG_DIFFERENCES::isOnIn).isPresent());
+                    gate.isOpen()
+                            && durable.fleet()
+                                    .filter(Feature.CATALOG_DIFFERENCES::isOnIn)
+                                    .isPresent());
             sentPieces = encoded.after();
             return transmit(encoded.bytes(), now);
         });
@@ -329,6 +339,10 @@ public final class Session {
         } else {
             send(message, now);
         }
+    }
+
+    private void followFleet(Catalog own, Now now) {
+        own.fleet().ifPresent(fleet -> gate.onFleet(fleet, sender).forEach(message -> transmit(message, now)));
     }
 
     private int transmit(byte[] bytes, Now now) {

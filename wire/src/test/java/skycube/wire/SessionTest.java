@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.wire.CatalogTest.definition;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -40,6 +41,23 @@ final class SessionTest {
         assertThat(site.session.hasTheirCatalog()).isTrue();
         assertThat(hub.longestWaitMillis).isLessThan(500);
         assertThat(site.bytesSent).isLessThan(2_000);
+    }
+
+    @Test
+    void aNewerKindOfMessageWaitsUntilThePeerHasStoredTheFleet() {
+        Fleet fleet = Fleet.draft(new ClusterLayout(Schema.CDN, List.of("east"), List.of()), 60_000)
+                .founded(1);
+        var hub = new End(Catalog.EMPTY.with(SignedEntry.unsigned(List.of(fleet))));
+        var site = new End(Catalog.EMPTY);
+        var watched = FlowMessage.Watched.between(IntSet.of(), IntSet.of(7));
+        site.stores = false;
+        hub.session.send(watched, new Now(time, time));
+        run(hub, site, 2_000);
+        assertThat(site.unhandled).isEmpty();
+
+        site.stores = true;
+        run(hub, site, 1_000);
+        assertThat(site.unhandled).containsExactly(watched);
     }
 
     @Test
@@ -225,6 +243,7 @@ final class SessionTest {
     private final class End implements Connection {
         final Deque<Travelling> sent = new ArrayDeque<>();
         final Set<Long> turnsWithWrites = new HashSet<>();
+        final List<Message> unhandled = new ArrayList<>();
         final Session session;
         Catalog catalog;
         boolean stores = true;
@@ -243,7 +262,10 @@ final class SessionTest {
 
         void turn(End other) {
             while (!other.sent.isEmpty() && other.sent.element().arrivesAt() <= time) {
-                session.handle(MessageCodec.decode(other.sent.remove().message()));
+                Message message = MessageCodec.decode(other.sent.remove().message());
+                if (!session.handle(message)) {
+                    unhandled.add(message);
+                }
             }
             catalog = stores ? catalog.with(session.unstored()) : catalog;
             session.confirm(catalog, new Now(time, time));
