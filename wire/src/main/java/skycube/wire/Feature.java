@@ -5,6 +5,10 @@ package skycube.wire;
  * Until then a node stores and sends only what {@linkplain FormatVersions#WRITTEN the last release} can read.
  */
 public enum Feature {
+    /** A drained site first waits for the records from before its drain, and its log keeps when the drain began. */
+    CLOSING_DRAINS(11),
+    /** A claim leaves out the sites that are drained in its windows. The version that accepts a loss at such a site adds them. */
+    DRAINS_APART_FROM_CLAIMS(11),
     /** The hubs tell each other which windows of each rule they have judged, by {@link PeerMessage.WindowsJudged}. */
     JUDGED_WINDOWS(10),
 

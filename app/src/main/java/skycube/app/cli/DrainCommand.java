@@ -39,7 +39,7 @@ public final class DrainCommand implements Subcommand, Runnable {
         terminal.print(
                 askHubs(),
                 drain ->
-                        "%s is drained until %s, and may be switched off. Windows that have already begun wait while it is off."
+                        "%s is drained until %s, and may be switched off. Earlier windows that are not final yet wait while it is off."
                                 .formatted(
                                         site,
                                         Instant.ofEpochMilli(drain.path("until").asLong())));

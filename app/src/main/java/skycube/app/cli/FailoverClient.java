@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.NoRouteToHostException;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 import skycube.app.http.SiteHeaderCheck;
+import skycube.hub.fleet.ChangeOutcome;
 
 /** Asks nodes that can each give the same answer. It stays with one while that serves, and otherwise tries the next. */
 final class FailoverClient {
@@ -111,16 +115,33 @@ final class FailoverClient {
     /** @param silenceMillis how long the node may send nothing, before or during its reply */
     Reply send(String method, String path, @Nullable JsonNode body, int silenceMillis) {
         var troubles = new ArrayList<String>();
+        boolean mayTakeEffect = false;
         for (int first = current, tried = 0; tried < nodes.size(); tried++) {
             int node = (first + tried) % nodes.size();
             try {
                 return attempt(nodes.get(node), method, path, body, silenceMillis);
+            } catch (Refusal refusal) {
+                if (!mayTakeEffect || refusal.status != 409) {
+                    throw refusal;
+                }
+                troubles.add(nodes.get(node) + " then refused it, which does not undo the earlier try: "
+                        + refusal.getMessage());
+                break;
             } catch (IOException e) {
+                mayTakeEffect |= !method.equals("GET") && !hasChangedNothing(e);
                 troubles.add(nodes.get(node) + ": " + e.getMessage());
                 current = (node + 1) % nodes.size();
             }
         }
         throw new CommandFailure(CommandFailure.UNAVAILABLE, String.join("; ", troubles));
+    }
+
+    /** Whether the request never reached the node, or the node has said that it changed nothing. */
+    private static boolean hasChangedNothing(IOException failure) {
+        return failure instanceof ConnectException
+                || failure instanceof NoRouteToHostException
+                || failure instanceof UnknownHostException
+                || String.valueOf(failure.getMessage()).startsWith(ChangeOutcome.Unsettled.NO_CHANGE);
     }
 
     private Reply attempt(URI node, String method, String path, @Nullable JsonNode body, int silenceMillis)

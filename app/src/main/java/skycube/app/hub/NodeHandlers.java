@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import skycube.app.NodeSetup;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
-import skycube.app.http.Problem;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.NodeInfo;
 import skycube.wire.SessionMessage.Nodes;
@@ -31,11 +30,9 @@ record NodeHandlers(
 
     void confirmRelease(HttpCall call) throws IOException {
         FleetNodesSnapshot snapshot = snapshot();
-        if (snapshot.newestFormat() > hubCaller.hub().fleet().format()
-                && snapshot.objectionToConfirming().orElse(null) instanceof String reason) {
-            throw new Problem(409, "nothing has changed, because " + reason);
-        }
-        SiteHandlers.requireMade(hubCaller.await((hub, now) -> hub.confirmFormat(snapshot.newestFormat(), now)));
+
+        SiteHandlers.requireMade(hubCaller.await(
+                (hub, now) -> hub.confirmFormat(snapshot.newestFormat(), snapshot.objectionToConfirming(), now)));
         call.reply(200, confirmedFormat());
     }
 

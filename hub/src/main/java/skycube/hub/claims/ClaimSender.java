@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
 import skycube.hub.model.HubDependencies;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -88,6 +89,11 @@ public final class ClaimSender {
     public void onFinalsLost() {
         sent.renewClaimant();
         startOver();
+    }
+
+    /** Whether a claim must name the sites that are drained in its window. That also claims each earlier window that waits for them. */
+    public boolean includesDrainedSites() {
+        return !Feature.DRAINS_APART_FROM_CLAIMS.isOnIn(fleet);
     }
 
     /** Whether a window with that end and those sites may be made final. If not, the next claim asks for it. */

@@ -9,5 +9,8 @@ public sealed interface ChangeOutcome {
     record Refused(String reason) implements ChangeOutcome {}
 
     /** It could not be settled just now. Asking again is safe. */
-    record Unsettled(String reason) implements ChangeOutcome {}
+    record Unsettled(String reason) implements ChangeOutcome {
+        /** A reason begins with this only if neither this request nor an earlier one that the hub knows of can still take effect. */
+        public static final String NO_CHANGE = "nothing has changed, because ";
+    }
 }

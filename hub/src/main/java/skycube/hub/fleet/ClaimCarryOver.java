@@ -91,7 +91,22 @@ final class ClaimCarryOver {
         // A claim for the future is forged, and would block every change.
         return active.get()
                 .claims()
-                .with(all.limitedTo(links.sites().latestTime(now) + Span.SLICE_MILLIS, writeOffTimes()));
+                .with(all.limitedTo(links.sites().latestTime(now) + Span.SLICE_MILLIS, writeOffTimes()))
+                .raisedTo(drainsEndedBy(next));
+    }
+
+    /** By site, the end of a drain that an accepted loss takes out of the fleet. Its windows then count the site, but their claims do not name it. */
+    private Map<String, Long> drainsEndedBy(Fleet next) {
+        var ends = new TreeMap<String, Long>();
+        for (FleetSite site : active.get().sites()) {
+            long end = site.drained().end();
+            if (next.site(site.name())
+                    .filter(later -> later.drained().end() < end)
+                    .isPresent()) {
+                ends.put(site.name(), end);
+            }
+        }
+        return ends;
     }
 
     /**

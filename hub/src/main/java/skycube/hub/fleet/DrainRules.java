@@ -2,10 +2,13 @@ package skycube.hub.fleet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import skycube.wire.DrainedTimes;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.WitnessCommittees;
 import skycube.wire.vote.Quorum;
 
@@ -30,12 +33,28 @@ final class DrainRules {
         Predicate<String> wouldBeAway = voter -> voter.equals(name)
                 || isAway.test(voter)
                 || fleet.site(voter).orElseThrow().isDrainedAt(time);
+        return lackOfQuorum(fleet, wouldBeAway, committee -> committee.contains(name), time);
+    }
+
+    /** Whether that fleet makes finals at that time with its drained sites switched off. */
+    static boolean hasQuorumWithoutDrainedSites(Fleet fleet, long time) {
+        Set<String> drained = fleet.sites().stream()
+                .filter(site -> site.isDrainedAt(time))
+                .map(FleetSite::name)
+                .collect(Collectors.toSet());
+        return drained.isEmpty()
+                || lackOfQuorum(fleet, drained::contains, _ -> true, time).isEmpty();
+    }
+
+    /** @param matters tells the committees of witnesses that are looked at */
+    private static Optional<String> lackOfQuorum(
+            Fleet fleet, Predicate<String> wouldBeAway, Predicate<List<String>> matters, long time) {
         var committees = WitnessCommittees.in(fleet);
         return lackOfQuorum(fleet.voters(), "sites that vote", wouldBeAway)
                 .or(() -> fleet.sites().stream()
                         .filter(site -> site.isInServiceAt(time)
                                 && !wouldBeAway.test(site.name())
-                                && committees.of(site).contains(name))
+                                && matters.test(committees.of(site)))
                         .flatMap(site ->
                                 lackOfQuorum(committees.of(site), "witnesses of the log of " + site.name(), wouldBeAway)
                                         .stream())

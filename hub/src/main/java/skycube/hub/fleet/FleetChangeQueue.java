@@ -97,8 +97,7 @@ final class FleetChangeQueue {
     /** An operator's command is answered within seconds. */
     CompletableFuture<ChangeOutcome> askByCommand(Edit edit, Now now) {
         if (changes.size() >= MAX_WAITING) {
-            return CompletableFuture.completedFuture(new Unsettled(
-                    "nothing has changed, because " + MAX_WAITING + " other changes are waiting; ask again"));
+            return CompletableFuture.completedFuture(putOff(MAX_WAITING + " other changes are waiting; ask again"));
         }
         changes.add(new Change(edit, now.elapsed(), true));
         return changes.getLast().outcome;
@@ -108,6 +107,25 @@ final class FleetChangeQueue {
     CompletableFuture<ChangeOutcome> askByFile(Edit edit, Now now) {
         changes.add(new Change(edit, now.elapsed(), false));
         return changes.getLast().outcome;
+    }
+
+    /** The outcome of a command that was never proposed. An open vote may be on an earlier try of it. */
+    Unsettled putOff(String obstacle) {
+        return new Unsettled(
+                open.isEmpty()
+                        ? Unsettled.NO_CHANGE + obstacle
+                        : "an earlier request may still take effect, since a vote on the fleet has yet to end. This one was not proposed, because "
+                                + obstacle);
+    }
+
+    /** The outcome of a command that is refused before it is queued. */
+    ChangeOutcome refuseAtOnce(String reason) {
+        return open.isEmpty() ? new Refused(Unsettled.NO_CHANGE + reason) : putOff(reason);
+    }
+
+    /** See {@link FleetProposer#delayMillis}. */
+    long voteDelayMillis(Now now) {
+        return proposer.delayMillis(now);
     }
 
     /** Why this hub cannot have that version decided, for lack of sites. */
@@ -190,7 +208,7 @@ final class FleetChangeQueue {
         if (proposer.isUnderWay(now)) {
             return Optional.empty();
         }
-        long time = links.sites().latestTime(now);
+        long time = links.sites().latestTime(now) + 2 * proposer.delayMillis(now);
         try {
             Fleet edited = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
             if (edited.equals(fleet)) {
@@ -320,12 +338,14 @@ final class FleetChangeQueue {
     }
 
     private Optional<ChangeOutcome> expire(Change change, Now now) {
-        if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS) {
+        long slowVoteMillis = change.mayHold ? Math.min(COMMAND_MILLIS, 6 * proposer.delayMillis(now)) : 0;
+        if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS + slowVoteMillis) {
             return Optional.empty();
         }
-        return Optional.of(new Unsettled(
+        return Optional.of(
                 change.mayHold
-                        ? "the other hub or the sites did not confirm it in time. It may still take effect, and asking again is safe"
-                        : "nothing has changed, because " + change.obstacle));
+                        ? new Unsettled(
+                                "the other hub or the sites did not confirm it in time. It may still take effect, and asking again is safe")
+                        : putOff(change.obstacle));
     }
 }

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -63,7 +64,11 @@ public final class FleetCommands {
         return changes.askByCommand((fleet, agreedBy, _) -> TopologyFileEdits.withSite(fleet, wanted, agreedBy), now);
     }
 
-    public CompletableFuture<ChangeOutcome> confirmFormat(int format, Now now) {
+    /** @param objection why the nodes may not all read that format */
+    public CompletableFuture<ChangeOutcome> confirmFormat(int format, Optional<String> objection, Now now) {
+        if (format > active.get().format() && objection.isPresent()) {
+            return CompletableFuture.completedFuture(changes.refuseAtOnce(objection.get()));
+        }
         return changes.askByCommand((fleet, _, _) -> fleet.withFormat(format), now);
     }
 
@@ -118,7 +123,7 @@ public final class FleetCommands {
     /** Lets the site go on with the history of its log that either hub now refuses. Without one, it changes nothing. */
     public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
         if (active.get().site(site).filter(this::couldHideNewLoss).isPresent()) {
-            return CompletableFuture.completedFuture(new ChangeOutcome.Refused("this hub does not hear " + site
+            return CompletableFuture.completedFuture(changes.refuseAtOnce("this hub does not hear " + site
                     + ", so it cannot tell whether there is a new loss. Start the site's nodes, and ask a hub whose"
                     + " status calls it REFUSED"));
         }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.fleet.OpenProposals.State;
@@ -33,6 +34,9 @@ final class FleetProposer {
 
     /** Finals wait during each vote, so a voter that is in reach but has not replied must not cause one after another. */
     private static final long SILENT_VOTER_MILLIS = 5_000;
+
+    /** No node is rolled back within this time of a command to confirm its release, which takes as long to fail. */
+    private static final long CONFIRMATION_MILLIS = 8_000;
 
     /** An attempt is for the newest proposal in that state, and ends when either changes. */
     private record Purpose(long fleetDigest, State state, List<Fleet> versions) {}
@@ -91,6 +95,20 @@ final class FleetProposer {
                                         && !links.peer().isUp())));
     }
 
+    /** How much longer than usual the slowest reply takes that a vote needs. A vote takes up to six replies. */
+    long delayMillis(Now now) {
+        Fleet fleet = active.get();
+        LongStream quorum = fleet.voters().stream()
+                .filter(voter -> links.voters().isInReach(voter, now))
+                .mapToLong(links.voters()::delayMillis)
+                .sorted()
+                .limit(Quorum.of(fleet.voters().size()));
+        LongStream retiring = open.versions().stream()
+                .flatMap(next -> next.sitesRetiringSoonerThanIn(fleet).stream())
+                .mapToLong(links.voters()::delayMillis);
+        return LongStream.concat(quorum, retiring).max().orElse(0);
+    }
+
     /** Whether enough voters are in reach for this hub to have that version decided. */
     boolean canDecide(Fleet next, Now now) {
         return isInReach(proposing(next), now);
@@ -132,7 +150,9 @@ final class FleetProposer {
             ableSince = now.elapsed();
         } else if (attempt == null
                 && now.elapsed() >= pausedUntil
-                && (open.state() == State.AGREED || now.since(ableSince) >= takeOverMillis)) {
+                && (open.state() == State.AGREED
+                        || now.since(ableSince)
+                                >= takeOverMillis + (links.peer().isUp() ? 12 * delayMillis(now) : 0))) {
             long round = open.nextRoundAbove(fence.map(Ballot::round).orElse(0L));
             var ballot = new Ballot(round, parts.random().nextLong());
             fence = Optional.of(ballot);
@@ -240,11 +260,21 @@ final class FleetProposer {
                     .withVoting(open.newest().voters(), claims.collect(open.newest(), byVoter, open.consent(), now));
             silentVoters = claims.votersAwaitedForLoss(next, byVoter.keySet());
             silentAt = now.elapsed();
-            if (isInTime(next, now) && !hasRetiringSiteFailed && silentVoters.isEmpty()) {
+            if (isInTime(next, now)
+                    && !isStaleConfirmation(next, now)
+                    && !hasRetiringSiteFailed
+                    && silentVoters.isEmpty()) {
                 return next;
             }
         }
         return fleet.succeeding(fleet, fleet.version() + 1);
+    }
+
+    /** The nodes' releases were checked when this hub proposed a new format. Any of them may have been rolled back since. */
+    private boolean isStaleConfirmation(Fleet next, Now now) {
+        return next.format() > active.get().format()
+                && (open.state() != State.AGREED
+                        || now.since(consent.proposedAt()) > CONFIRMATION_MILLIS + 2 * delayMillis(now));
     }
 
     /**

@@ -38,6 +38,7 @@ final class HubConsent {
     private @Nullable Session sentOn;
     private @Nullable Proposal received;
     private Optional<String> rejection = Optional.empty();
+    private long proposedAt = Now.LONG_AGO;
 
     HubConsent(
             String self,
@@ -99,10 +100,16 @@ final class HubConsent {
             links.membership().diskLosses().onOtherHubRemoved(links.sites().latestTime(now));
         }
         open.add(next, isNeededFor(next) ? State.ASKED : State.AGREED);
+        proposedAt = now.elapsed();
         sentOn = null;
         renewal = Renewal.UNASKED;
         rejection = Optional.empty();
         guardOpenAnswers();
+    }
+
+    /** When this process last made a proposal. */
+    long proposedAt() {
+        return proposedAt;
     }
 
     void onNewBallot() {

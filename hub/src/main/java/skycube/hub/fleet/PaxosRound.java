@@ -35,7 +35,7 @@ final class PaxosRound {
     /** A voter's own claims are worth this wait, since assuming the worst of them can cost windows their finals. */
     private static final long PATIENCE_MILLIS = 2_000;
 
-    /** No final is made during a vote, so it waits no longer for one site. */
+    /** No final is made during a vote, so it waits no longer for one site whose replies take the usual time. */
     private static final long RETIRING_SITE_MILLIS = 3_000;
 
     private final Fleet present;
@@ -141,7 +141,8 @@ final class PaxosRound {
 
     /** Whether a site has failed to note its own retirement in time. Only another ballot can then end the vote. */
     boolean isStuckAtRetiringSite(Now now) {
-        return !unaware.isEmpty() && now.since(chosenAt) >= RETIRING_SITE_MILLIS;
+        return unaware.stream()
+                .anyMatch(site -> now.since(chosenAt) >= RETIRING_SITE_MILLIS + 4 * links.delayMillis(site));
     }
 
     private Map<String, FinalWindowClaims> fencedWithout(Fleet next) {

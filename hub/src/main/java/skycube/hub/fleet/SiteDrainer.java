@@ -25,9 +25,10 @@ import skycube.wire.VoteRequest;
  * Carries out the drains that were asked of this hub, each in three steps:
  *
  * <ol>
- *   <li>The site's log promises to save no batch until it has sealed the drain's end, and says where it has booked records ahead.
+ *   <li>The site's log promises to book no more records in the drain's time, and says where it has booked records ahead.
  *   <li>The sites vote the rest of that time into the fleet. Both hubs then make the windows within it final without the site.
- *   <li>The site seals the time before that, and gets a while to supply the windows that end by then.
+ *   <li>The site gets a while to seal the time before that, and to supply the windows that end by then. Its lateness or a lease can make that take longer.
+ *       Those windows then wait for the site, like any that began before the drain.
  * </ol>
  *
  * Stopping after any step is safe: a site that is drained only in its log has empty windows, which wait for it like any others.
@@ -81,8 +82,8 @@ final class SiteDrainer {
     /** The outcome is {@link ChangeOutcome.Made} once the site may be switched off. */
     CompletableFuture<ChangeOutcome> drain(String name, long millis, Now now) {
         Optional<ChangeOutcome> obstacle = objectionTo(name, millis, active.get(), now)
-                .<ChangeOutcome>map(why -> new Refused(why + ". Nothing has changed"))
-                .or(() -> whyNotNow(name, now).map(why -> new Unsettled("nothing has changed, because " + why)));
+                .map(changes::refuseAtOnce)
+                .or(() -> whyNotNow(name, now).map(changes::putOff));
         if (obstacle.isPresent()) {
             return CompletableFuture.completedFuture(obstacle.get());
         }
@@ -152,7 +153,7 @@ final class SiteDrainer {
                 throw new TopologyRefusedException("it has lost data meanwhile");
             }
             long time = links.sites().latestTime(later);
-            long from = Math.max(asked.start(), nextSlice(time));
+            long from = Math.max(asked.start(), nextSlice(time + 2 * changes.voteDelayMillis(later)));
             FleetSite drained = site.with(DrainedTimes.of(new Span(from, asked.end()), bookedSlices));
             if (!drained.equals(site)) {
                 drain.from = from;
@@ -168,7 +169,7 @@ final class SiteDrainer {
             switch (outcome) {
                 case ChangeOutcome.Made() -> drain.step = Step.HANDING_OVER;
                 case Refused(String why) -> giveUp(drain, why);
-                case Unsettled(String why) -> giveUp(drain, why);
+                case Unsettled(String why) -> giveUp(drain, why.replace(Unsettled.NO_CHANGE, ""));
             }
         });
     }
@@ -179,11 +180,7 @@ final class SiteDrainer {
         }
         drain.triedAt = now.elapsed();
         boolean isOverdue = now.since(drain.askedAt) >= HAND_OVER_MILLIS;
-        if (links.voters().sealedBefore(drain.site.name()) < drain.from) {
-            if (isOverdue) {
-                giveUp(drain, "it has yet to seal the time before the drain");
-            }
-        } else if (isOverdue || !owesWindows(drain)) {
+        if (isOverdue || (links.voters().sealedBefore(drain.site.name()) >= drain.from && !owesWindows(drain))) {
             drain.outcome.complete(new ChangeOutcome.Made());
         }
     }

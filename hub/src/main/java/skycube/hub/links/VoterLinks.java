@@ -35,6 +35,7 @@ public final class VoterLinks {
 
     private record HeldVote(VoteReply.Vote vote, CatalogSync exchange, long cameAt) {}
 
+    private final VoterReplyTimes replyTimes = new VoterReplyTimes();
     private final Connections connections;
     private final CatalogSyncs syncs;
     private final SiteReceiverRegistry sites;
@@ -63,6 +64,7 @@ public final class VoterLinks {
         if (request instanceof VoteRequest.Fence || request instanceof VoteRequest.Accept) {
             motions.put(site, request.id());
         }
+        replyTimes.onSent(site, request, now);
         var message = new FleetMessage.ToVoter(request);
         if (connections.isInReach(site, now)) {
             Session session = connections.sessionOf(site).orElseThrow();
@@ -117,6 +119,11 @@ public final class VoterLinks {
                 .orElse(Long.MIN_VALUE);
     }
 
+    /** How much longer than usual the site's last timed reply took. Each phase of a ballot takes two replies. */
+    public long delayMillis(String site) {
+        return replyTimes.delayMillis(site);
+    }
+
     public List<String> outOfReach(List<String> names, Now now) {
         return names.stream().filter(site -> !isInReach(site, now)).toList();
     }
@@ -147,6 +154,7 @@ public final class VoterLinks {
 
     /** @param catalog this hub's, as it is on disk */
     void onReply(String site, VoteReply reply, Catalog catalog, Now now) {
+        replyTimes.onReply(site, reply.id(), now);
         if (underWay.get(site) instanceof List<UnderWay> requests) {
             requests.removeIf(one -> one.request.id() == reply.id());
         }

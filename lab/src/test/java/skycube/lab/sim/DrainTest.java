@@ -11,6 +11,9 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -23,6 +26,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
+import skycube.wire.FleetSite;
 
 /** Of four sites, s1 is drained from about second 30 on. Windows last 5 s. */
 @Execution(CONCURRENT)
@@ -165,6 +169,131 @@ class DrainTest {
         assertDrainedFinalsFrom(45);
     }
 
+    @Test
+    void whatTheLatenessStillAllowsCountsInItsOwnWindowAlsoIfTheSiteIsOffMeanwhile() {
+        site.setLateness(60_000);
+        assertThat(drain("s1", 300)).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(save(32).orElseThrow().late()).isZero();
+        hubs.stopSite(1);
+        hubs.runUntil(150);
+        assertDrainedFinalsFrom(60);
+        startSite();
+        hubs.run(15);
+        assertThat(save(33).orElseThrow().late()).isZero();
+        hubs.run(40);
+
+        assertThat(save(34)).isEmpty();
+        assertThat(coverageOfFinal(30).silentProducers()).isZero();
+    }
+
+    @Test
+    void aBatchThatReachesIntoTheDrainIsRefusedAndTheFinalsThatMayLackItAreMarked() {
+        site.setLateness(40_000);
+        drain("s1", 300);
+        assertThat(site.save(null, batch(32, 37))).isEmpty();
+        hubs.runUntil(100);
+
+        assertThat(coverageOfFinal(30).silentProducers()).isOne();
+    }
+
+    @Test
+    void aLeaseThatIsBehindIsWaitedForUntilTheDrainRefusesItsBatch() {
+        site.changeLease(new LeaseRequest.Renew("kafka", 1, at(30), "kafka", at(31)));
+        drain("s1", 300);
+        hubs.runUntil(100);
+        assertThat(saveWithLease(2, 32).orElseThrow().late()).isZero();
+        hubs.run(20);
+        assertThat(hubs.isFinal(EAST, "all", 30)).isFalse();
+
+        assertThat(saveWithLease(3, 37)).isEmpty();
+        hubs.run(10);
+        assertThat(coverageOfFinal(30).silentProducers()).isOne();
+    }
+
+    @Test
+    void aWindowThatWaitsForADrainedSiteBecomesFinalAtItsWriteOffAlthoughAHubHasRebooted() {
+        save(72).orElseThrow();
+        drainAndStop(600);
+        hubs.runUntil(100);
+        hubs.reboot(EAST);
+        hubs.run(30);
+
+        assertThat(hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s1", at(70), now)))
+                .isInstanceOf(ChangeOutcome.Made.class);
+        hubs.run(30);
+        assertThat(hubs.isFinal(EAST, "all", 70)).isTrue();
+        assertThat(hubs.isFinal(WEST, "all", 70)).isTrue();
+    }
+
+    @Test
+    void aDrainedWindowWhoseFinalIsLostWithAHubGetsNoOtherAfterAnAcceptedLoss() {
+        SimulatedLog old = site.log().copy();
+        drainAndStop(300);
+        hubs.runUntil(60);
+        hubs.machine(WEST).kill();
+        hubs.runUntil(100);
+        assertThat(hubs.isFinal(EAST, "all", 80)).isTrue();
+        hubs.restartOn(EAST, new SimulatedHubStore());
+        hubs.restartSiteOn(1, old);
+        startSite();
+        hubs.machine(WEST).start();
+        hubs.run(30);
+
+        hubs.call(WEST, (hub, now) -> hub.acceptLoss("s1", now));
+        hubs.run(40);
+
+        assertThat(hubs.hub(WEST).fleet().site("s1").orElseThrow().losses()).hasSize(1);
+        assertThat(hubs.isFinal(WEST, "all", 80)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theBacklogOfADrainIsSavedAfterARollback(boolean isCopyFromWithinDrain) {
+        SimulatedLog before = site.log().copy();
+        drain("s1", 100);
+        SimulatedLog copy = isCopyFromWithinDrain ? site.log().copy() : before;
+        hubs.runUntil(80);
+        hubs.restartSiteOn(1, copy.onKnownCopies());
+        hubs.run(20);
+        hubs.call(EAST, (hub, now) -> hub.acceptLoss("s1", now));
+        hubs.runUntil(140);
+
+        assertThat(save(50)).isPresent();
+        assertThat(save(33).isPresent()).as("a record from before the drain").isEqualTo(isCopyFromWithinDrain);
+    }
+
+    @Test
+    void aRetiredSiteVotesOnWhileADrainNeedsIt() {
+        var three = TwoHubs.countingAll(3);
+        FleetSite retiring = three.hub(EAST).fleet().site("s0").orElseThrow().withTimes(Long.MIN_VALUE, at(80));
+        three.call(EAST, (hub, now) -> hub.putSite(retiring, now));
+        three.producer(1).history().onDrainAsked(at(15), at(220));
+        assertThat(three.<ChangeOutcome>call(EAST, (hub, now) -> hub.drain("s1", 200_000, now)))
+                .isInstanceOf(ChangeOutcome.Made.class);
+        three.stopSite(1);
+        three.runUntil(150);
+        assertThat(three.isFinal(EAST, "all", 130)).isTrue();
+
+        three.world().sites().get(1).nodes().forEach(SimulatedNode::start);
+        three.runUntil(240);
+        assertThat(three.hub(EAST).fleet().voters()).containsExactly("s1", "s2");
+    }
+
+    private Answer.Coverage coverageOfFinal(int second) {
+        Answer answer = hubs.answer(EAST, "all", second);
+        assertThat(answer.isFinal()).isTrue();
+        return answer.sites().get(1);
+    }
+
+    private Optional<SiteLog.Receipt> saveWithLease(int sequence, int second) {
+        var renewal = new LeaseRequest.Renew(
+                "kafka", sequence, at(second), "kafka", hubs.world().timeline().now());
+        var plain =
+                new SiteLog.Submission(new SiteLog.Sender("kafka", sequence, sequence), batch(second), List.of(), 0);
+        return site.save(
+                new SiteLog.Submission(plain.sender(), plain.batch(), List.of(), 0, plain.context(), renewal, null));
+    }
+
     private void assertRefused(String name, int seconds, String reason) {
         long version = hubs.hub(EAST).fleet().version();
         assertThat(drain(name, seconds)).asString().contains("Refused", reason);
@@ -201,8 +330,14 @@ class DrainTest {
     }
 
     private Optional<SiteLog.Receipt> save(int second) {
+        return site.save(null, batch(second));
+    }
+
+    private static Batch batch(int... seconds) {
         var builder = new BatchBuilder(Schema.CDN);
-        builder.add(at(second), "kept.example", "/", 200, 1, 1);
-        return site.save(null, builder.build());
+        for (int second : seconds) {
+            builder.add(at(second), "kept.example", "/", 200, 1, 1);
+        }
+        return builder.build();
     }
 }

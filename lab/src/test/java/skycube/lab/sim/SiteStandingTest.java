@@ -43,6 +43,20 @@ class SiteStandingTest {
     }
 
     @Test
+    void aSiteBehindACongestedLinkIsRetired() {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        for (String hub : List.of("east", "west")) {
+            hubs.world().network().way("s2", hub).addDelay(1_200);
+            hubs.world().network().way(hub, "s2").addDelay(1_200);
+        }
+        hubs.run(30);
+        ChangeOutcome outcome = retireS2(at(300));
+        hubs.run(30);
+
+        assertThat(s2().until()).as("after %s", outcome).isEqualTo(at(300));
+    }
+
+    @Test
     void aNewSiteThatIsNoVoterYetIsRetiredOnlyWhileItIsInReach() {
         FleetSite added = addN0(at(200));
         hubs.run(20);

@@ -55,7 +55,7 @@ final class Replica {
         }
 
         Optional<String> drain() {
-            return hubCheckResults.drainAt(sealedBefore);
+            return hubCheckResults.drain().whyNoBatchIsSaved(sealedBefore);
         }
     }
 

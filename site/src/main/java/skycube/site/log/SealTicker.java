@@ -46,7 +46,7 @@ final class SealTicker {
                 holdings(),
                 savingPeers(isStuck),
                 unsettledMillis,
-                own.hubCheckResults().sealOfDrainAt(time.earliestMillis()),
+                time.earliestMillis(),
                 now);
         if (term.isPresent()
                 && diskHealth.fullDisks().refusal().isPresent()

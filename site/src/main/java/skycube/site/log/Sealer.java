@@ -9,10 +9,10 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.CommandCodec;
-import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.SealPolicy;
+import skycube.site.log.state.SiteDrain;
 
 /** Runs a {@link SealPolicy} while this node leads, and proposes the seals and the notes by which leases run out. Safe for any thread. */
 final class Sealer {
@@ -44,7 +44,7 @@ final class Sealer {
     /**
      * One thread calls it, several times a second. A new log takes its first leader's settings before its first seal.
      *
-     * @param sealOfDrain see {@link HubCheckResults#sealOfDrainAt}
+     * @param earliestMillis a time that has surely come
      */
     void poll(
             OptionalLong leadingTerm,
@@ -53,11 +53,13 @@ final class Sealer {
             RollUpProgress held,
             int reachable,
             long unsettledMillis,
-            long sealOfDrain,
+            long earliestMillis,
             Now now) {
-        long before = Math.max(
-                Math.min(due(leadingTerm, state, reachable, unsettledMillis, now), leases.sealLimit()),
-                leadingTerm.isPresent() ? sealOfDrain : 0);
+        SiteDrain drain = state.hubCheckResults().drain();
+        long due = due(leadingTerm, state, reachable, unsettledMillis, now);
+        long before = leadingTerm.isPresent()
+                ? drain.sealLimit(state.sealedBefore(), due, leases, state.settings(), earliestMillis)
+                : 0;
         if (before > state.sealedBefore() && pending.isDone()) {
             long neededFrom = Math.max(0, config.neededFrom().getAsLong());
             pending = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
@@ -66,6 +68,7 @@ final class Sealer {
                             before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before)));
         } else if (leadingTerm.isPresent()
                 && reachable > 0
+                && !drain.isUnderWay(state.sealedBefore())
                 && leases.needsNote(now.since(notedAt))
                 && pending.isDone()) {
             notedAt = now.elapsed();
@@ -137,6 +140,7 @@ final class Sealer {
         }
         policy.setLateness(latenessMillis);
         policy.onUnsettled(unsettledMillis, now);
+        policy.setDrain(state.hubCheckResults().drain());
         return policy.poll(sealedBefore, reachable, now);
     }
 }

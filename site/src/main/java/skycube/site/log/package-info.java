@@ -24,7 +24,7 @@
  *   <tr><td>an unnamed producer that lags <td>14 s
  * </table>
  *
- * <p>While a site is drained it seals by its clock alone, and then holds the seal for 25 s.
+ * <p>A drained site seals the time before its drain as usual, and the drain itself by its clock alone. It then holds the seal for 25 s.
  *
  * <p>The seal is also held for a named producer without a lease:
  *

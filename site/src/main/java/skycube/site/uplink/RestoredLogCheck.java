@@ -11,6 +11,7 @@ import skycube.cube.Now;
 import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RefusedSpan;
 import skycube.site.log.state.RestoredLogVerdict;
+import skycube.site.log.state.SiteDrain;
 import skycube.wire.Catalog;
 import skycube.wire.Feature;
 import skycube.wire.Fleet;
@@ -26,6 +27,7 @@ import skycube.wire.LogHistory.Epoch;
  * The uplink's thread reports events, and any thread may read the findings.
  */
 final class RestoredLogCheck {
+    private final String site;
     private final Map<String, Long> lostSealsByHub = new HashMap<>();
     private LogHistory history = LogHistory.EMPTY;
     private StartWitnessed witnessed = StartWitnessed.NONE;
@@ -36,6 +38,10 @@ final class RestoredLogCheck {
     private volatile @Nullable HubCheckResults stored;
     private volatile long followedStart;
     private volatile HubCheckResults found = HubCheckResults.NONE;
+
+    RestoredLogCheck(String site) {
+        this.site = site;
+    }
 
     /** Forgets the findings, since the log has that history from now on. */
     void reset(LogHistory written) {
@@ -80,14 +86,18 @@ final class RestoredLogCheck {
             return;
         }
         List<Epoch> unchecked = inLog.uncheckedStarts(history, catalog);
+        SiteDrain drain = inLog.drain().with(SiteDrain.in(catalog, site));
         if (!unchecked.isEmpty() && Feature.LOG_RULES_OF_FORMAT_9.isOnIn(fleet)) {
             boolean wentBack = witnessed.sealedBefore() > unchecked.getLast().sealedBefore()
                     && witnessed.sealedBefore() < newestDoubtfulStartMillis;
-            found = found.with(new RestoredLogVerdict(0, wentBack ? witnessed.sealedBefore() : 0, witnessed));
+            long rejectsBefore = wentBack ? drain.lostRecordsEndBy(witnessed.sealedBefore(), history.epochs()) : 0;
+            found = found.with(new RestoredLogVerdict(0, rejectsBefore, witnessed));
         }
         verdict(unchecked, inLog.copyCheck(), followers, fleet.hubNames()).ifPresent(verdict -> {
             long checkedEpoch = followers.containsAll(fleet.hubNames()) ? newestDoubtfulEpoch : 0;
-            found = found.with(new HubCheckResults(0, Optional.empty(), checkedEpoch, verdict));
+            long rejectsBefore = drain.lostRecordsEndBy(verdict.rejectsBefore(), history.epochs());
+            found = found.with(new HubCheckResults(
+                    0, Optional.empty(), checkedEpoch, new RestoredLogVerdict(verdict.epoch(), rejectsBefore)));
         });
         if (isCatalogCurrent && !followers.isEmpty() && inLog.with(found).equals(inLog)) {
             followedStart = newestDoubtfulEpoch;

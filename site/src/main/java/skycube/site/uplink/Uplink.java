@@ -21,6 +21,7 @@ import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.RestoredLogVerdict;
+import skycube.site.log.state.SiteDrain;
 import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
@@ -127,7 +128,7 @@ public final class Uplink implements Endpoint {
     private final List<HubConnection> hubConnections;
     private final ControlHandler control;
     private final ChainSender chains;
-    private final RestoredLogCheck restoredLog = new RestoredLogCheck();
+    private final RestoredLogCheck restoredLog;
     private final RecordRateReporter recordRate = new RecordRateReporter();
     private final LogThrottle hangUps = new LogThrottle();
 
@@ -149,6 +150,7 @@ public final class Uplink implements Endpoint {
 
     public Uplink(Parts parts, ReportSource reports) {
         this.parts = parts;
+        restoredLog = new RestoredLogCheck(parts.site().name());
         control = new ControlHandler(parts.catalog(), this::fitsRecords);
         hubConnections = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
@@ -301,13 +303,8 @@ public final class Uplink implements Endpoint {
         // This is read first, so that a hub's refusal is never stored later than the news that a hub was heard.
         var heard = new HubCheckResults(regionsKnownThrough, schemaConflict, 0, RestoredLogVerdict.NONE);
         // A log on old disks may have forgotten a drain that the fleet still has.
-        long drainedUntil = parts.catalog()
-                .catalog()
-                .fleet()
-                .flatMap(fleet -> fleet.site(parts.site().name()))
-                .map(site -> site.drained().end())
-                .orElse(0L);
-        return restoredLog.findings(stored).with(heard).withDrainUntil(drainedUntil);
+        SiteDrain drain = SiteDrain.in(parts.catalog().catalog(), parts.site().name());
+        return restoredLog.findings(stored).with(heard).with(drain);
     }
 
     /** The id of the newest start on disks that may be old since which a hub has shared its catalog and followed the log, or 0. Any thread may ask. */

@@ -64,6 +64,13 @@ public record FinalWindowClaims(SortedMap<Long, FinalsFrontier> byClaimant) {
         return new FinalWindowClaims(limited);
     }
 
+    /** See {@link FinalsFrontier#raisedTo}. */
+    public FinalWindowClaims raisedTo(Map<String, Long> bySite) {
+        var raised = new TreeMap<>(byClaimant);
+        raised.replaceAll((_, frontier) -> frontier.raisedTo(bySite));
+        return new FinalWindowClaims(raised);
+    }
+
     public boolean isEmpty() {
         return byClaimant.isEmpty();
     }

@@ -71,6 +71,13 @@ public record FinalsFrontier(long end, SortedMap<String, Long> behind) {
         return new FinalsFrontier(Math.min(end, time), limited);
     }
 
+    /** It also covers each named site up to its time, as far as it covers any site. */
+    public FinalsFrontier raisedTo(Map<String, Long> bySite) {
+        var raised = new TreeMap<>(behind);
+        raised.replaceAll((site, time) -> Math.max(time, bySite.getOrDefault(site, NEVER)));
+        return new FinalsFrontier(end, raised);
+    }
+
     void write(ByteWriter out) {
         out.signed(end / Span.SLICE_MILLIS);
         out.list(

@@ -116,7 +116,7 @@ public final class FinalPublisher {
     private boolean isClaimed(Need need) {
         boolean isWitnessed = links.witnesses().cover(need.sites(), need.windowEnd());
         // A drained site's log is in no final, but an accepted loss there would give the window another.
-        List<String> claimed = need.drained().isEmpty()
+        List<String> claimed = need.drained().isEmpty() || !claims.includesDrainedSites()
                 ? need.sites()
                 : Stream.concat(need.sites().stream(), need.drained().stream()).toList();
         return claims.claim(claimed, need.windowEnd()) && isWitnessed;

@@ -14,11 +14,11 @@ import skycube.site.ScanPeer;
 import skycube.site.SiteLog;
 import skycube.site.ingest.FleetStandingCheck;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.HubCheckResults;
 import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.RollUpProgress;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
+import skycube.site.log.state.SiteDrain;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
@@ -116,6 +116,10 @@ public final class SimulatedSite {
                 && commit(new Command.ChangeLease(request)).orElseThrow() instanceof SiteLog.LeaseReceipt;
     }
 
+    public void setLateness(long millis) {
+        commit(new Command.Configure(SiteSettings.of(log.state().settings().retention(), millis)));
+    }
+
     public void setProducerWait(long millis) {
         commit(new Command.Configure(log.state().settings().withProducerWait(millis)));
     }
@@ -126,7 +130,9 @@ public final class SimulatedSite {
             return Optional.empty();
         }
         var outcome = commit(new Command.Save(submission, new byte[0]));
-        if (submission.sender() instanceof SiteLog.Sender sender && submission.renewal() == null) {
+        if (outcome.orElseThrow() instanceof SiteLog.Receipt
+                && submission.sender() instanceof SiteLog.Sender sender
+                && submission.renewal() == null) {
             reign.policy()
                     .onBatch(
                             sender.producer(),
@@ -190,22 +196,32 @@ public final class SimulatedSite {
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
-        HubCheckResults checks = log.state().hubCheckResults();
-        boolean isRefusing = checks.drainAt(log.state().sealedBefore()).isPresent()
+        SiteDrain drain = log.state().hubCheckResults().drain();
+        long sealedBefore = log.state().sealedBefore();
+        SiteSettings settings = log.state().settings();
+        reign.policy().setDrain(drain);
+        reign.policy().setLateness(settings.latenessMillis());
+        boolean isRefusing = drain.whyNoBatchIsSaved(sealedBefore).isPresent()
                 || log.state().isPuttingOffRecords()
-                || (log.state().sealedBefore() > 0 && mayBePostponed());
+                || (sealedBefore > 0 && mayBePostponed());
         int savingPeers = isRefusing ? 0 : inTouch.size() - 1;
-        long due = reign.policy().poll(log.state().sealedBefore(), savingPeers, leader.siteTime());
+        long due = reign.policy().poll(sealedBefore, savingPeers, leader.siteTime());
         LeaseSummary leases = log.state().leaseSummary();
-        if (savingPeers > 0 && leases.needsNote(world.timeline().now() - notedAt)) {
+        if (savingPeers > 0
+                && !drain.isUnderWay(sealedBefore)
+                && leases.needsNote(world.timeline().now() - notedAt)) {
             notedAt = world.timeline().now();
             commit(new Command.NoteServing(leader.siteTime().wall()));
         }
-        long sealOfDrain =
-                inTouch.size() > 1 ? checks.sealOfDrainAt(leader.siteTime().wall()) : 0;
-        long before = Math.max(due, sealOfDrain);
-        if (Math.max(Math.min(due, leases.sealLimit()), sealOfDrain)
-                > log.state().sealedBefore()) {
+        long limit = drain.sealLimit(
+                sealedBefore,
+                due,
+                leases,
+                settings,
+                inTouch.size() > 1 ? leader.siteTime().wall() : 0);
+        if (limit > sealedBefore) {
+            // Outside a drain it proposes more than the leases allow, as a leader does that has yet to hear of one.
+            long before = drain.isUnderWay(sealedBefore) ? limit : Math.max(due, limit);
             long neededFrom = expires ? Math.min(leader.neededFrom(), before) : 0;
             var held = new RollUpProgress(
                     heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));

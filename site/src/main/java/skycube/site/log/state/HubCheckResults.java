@@ -1,13 +1,11 @@
 package skycube.site.log.state;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
-import skycube.cube.Span;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
 import skycube.wire.Feature;
@@ -21,15 +19,14 @@ import skycube.wire.LogHistory.Epoch;
  *
  * <pre>
  * regionsKnownThrough flags [schemaConflict] [checkedEpoch:8] [epoch:8 rejectsBefore] [keptFrom] [epoch:8 finalsEndBy sealedBefore]
- *     [refusedFrom refusedTo] [drainedUntil]
- * flags: 1, 2, 4, 8, 16, 32 and 64 say which follow
+ *     [refusedFrom refusedTo] [drainedUntil] [drainedFrom closing]
+ * flags: 1, 2, 4, 8, 16, 32, 64 and 128 say which follow
  * </pre>
  *
  * @param regionsKnownThrough the site's catalog has every change of region that holds from this time or an earlier one
  * @param schemaConflict why no hub could count the site's records, if a hub has shown another schema
  * @param checkedEpoch see {@link skycube.wire.FrameMessage.Origin#checkedEpoch}
  * @param refused the newest loss for which a hub has refused the log.
- * @param drainedUntil the log saves no batch until it has sealed this time, or 0
  */
 public record HubCheckResults(
         long regionsKnownThrough,
@@ -38,7 +35,7 @@ public record HubCheckResults(
         RestoredLogVerdict copyCheck,
         AddedFieldStartTimes keptFrom,
         Optional<RefusedSpan> refused,
-        long drainedUntil) {
+        SiteDrain drain) {
     public static final HubCheckResults NONE = new HubCheckResults(0, Optional.empty(), 0, RestoredLogVerdict.NONE);
 
     /** For what the uplink has learnt. The log itself notes from when it keeps a field. */
@@ -54,7 +51,7 @@ public record HubCheckResults(
                 copyCheck,
                 AddedFieldStartTimes.NONE,
                 Optional.empty(),
-                0);
+                SiteDrain.NONE);
     }
 
     /** Whether a hub has ever followed or refused this log. The uplink confirms no region before that. */
@@ -115,7 +112,7 @@ public record HubCheckResults(
                 copyCheck,
                 keptFrom.withFieldsOf(schema, fromMillis),
                 refused,
-                drainedUntil);
+                drain);
     }
 
     /** All that either of the two says. */
@@ -127,43 +124,22 @@ public record HubCheckResults(
                 copyCheck.with(later.copyCheck),
                 keptFrom.with(later.keptFrom),
                 later.refused.or(() -> refused),
-                Math.max(drainedUntil, later.drainedUntil));
+                drain.with(later.drain));
     }
 
     public HubCheckResults with(RefusedSpan later) {
         return new HubCheckResults(
-                regionsKnownThrough,
-                schemaConflict,
-                checkedEpoch,
-                copyCheck,
-                keptFrom,
-                Optional.of(later),
-                drainedUntil);
+                regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, keptFrom, Optional.of(later), drain);
     }
 
     /** Nothing ends a drain early. */
-    public HubCheckResults withDrainUntil(long time) {
+    public HubCheckResults with(SiteDrain later) {
+        return replacing(drain.with(later));
+    }
+
+    HubCheckResults replacing(SiteDrain next) {
         return new HubCheckResults(
-                regionsKnownThrough,
-                schemaConflict,
-                checkedEpoch,
-                copyCheck,
-                keptFrom,
-                refused,
-                Math.max(drainedUntil, time));
-    }
-
-    /** How far a drain lets the log be sealed at that time. No record can come, so neither the lateness nor any hold applies. */
-    public long sealOfDrainAt(long clockMillis) {
-        return Span.sliceOf(Math.clamp(clockMillis, 0, drainedUntil));
-    }
-
-    /** Says why a log with that seal saves no batch, if it is drained. */
-    public Optional<String> drainAt(long sealedBefore) {
-        return sealedBefore >= drainedUntil
-                ? Optional.empty()
-                : Optional.of("this site is drained until %s. Keep its records until then, or send them to another site"
-                        .formatted(Instant.ofEpochMilli(drainedUntil)));
+                regionsKnownThrough, schemaConflict, checkedEpoch, copyCheck, keptFrom, refused, next);
     }
 
     public HubCheckResults with(RestoredLogVerdict later) {
@@ -181,7 +157,8 @@ public record HubCheckResults(
                         | (keptFrom.isEmpty() ? 0 : 8)
                         | (isWitnessed ? 16 : 0)
                         | (refused.isPresent() ? 32 : 0)
-                        | (drainedUntil == 0 ? 0 : 64));
+                        | (drain.until() == 0 ? 0 : 64)
+                        | (drain.from() == 0 ? 0 : 128));
         schemaConflict.ifPresent(out::text);
         if (checkedEpoch != 0) {
             out.fixed(checkedEpoch);
@@ -196,14 +173,17 @@ public record HubCheckResults(
             witnessed.write(out);
         }
         refused.ifPresent(span -> span.write(out));
-        if (drainedUntil != 0) {
-            out.varint(drainedUntil);
+        if (drain.until() != 0) {
+            out.varint(drain.until());
+        }
+        if (drain.from() != 0) {
+            out.varint(drain.from()).varint(drain.closing().ordinal());
         }
     }
 
     static HubCheckResults read(ByteReader in) {
         long regionsKnownThrough = in.varint();
-        int flags = in.below(128);
+        int flags = in.below(256);
         var read = new HubCheckResults(
                 regionsKnownThrough,
                 (flags & 1) == 0 ? Optional.empty() : Optional.of(in.text()),
@@ -211,11 +191,16 @@ public record HubCheckResults(
                 (flags & 4) == 0 ? RestoredLogVerdict.NONE : new RestoredLogVerdict(in.fixed(), in.varint()),
                 (flags & 8) == 0 ? AddedFieldStartTimes.NONE : AddedFieldStartTimes.read(in),
                 Optional.empty(),
-                0);
+                SiteDrain.NONE);
         if ((flags & 16) != 0) {
             read = read.with(new RestoredLogVerdict(0, 0, StartWitnessed.read(in)));
         }
         read = (flags & 32) == 0 ? read : read.with(RefusedSpan.read(in));
-        return (flags & 64) == 0 ? read : read.withDrainUntil(in.varint());
+        long until = (flags & 64) == 0 ? 0 : in.varint();
+        SiteDrain.Closing[] closings = SiteDrain.Closing.values();
+        return read.with(
+                (flags & 128) == 0
+                        ? SiteDrain.until(until)
+                        : new SiteDrain(in.varint(), until, closings[in.below(closings.length)]));
     }
 }

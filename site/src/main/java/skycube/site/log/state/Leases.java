@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import skycube.cube.ByteReader;
@@ -104,6 +105,15 @@ final class Leases {
         return earliest == null ? Long.MAX_VALUE : Span.sliceOf(earliest - latenessMillis);
     }
 
+    /** As {@link #sealLimit}, if those producers' leases held nothing. */
+    long sealLimitWithout(Set<String> producers, long latenessMillis) {
+        return held.values().stream()
+                .filter(lease -> lease.holdsFrom() >= wait.runOutBefore() && !producers.contains(lease.producer()))
+                .mapToLong(lease -> Span.sliceOf(lease.holdsFrom() - latenessMillis))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** @param sealStandsAt the time at which a new lease holds the seal, if its producer is further behind */
     void apply(LeaseRequest request, long sealStandsAt) {
         switch (request) {
@@ -128,17 +138,17 @@ final class Leases {
         silence = silence.withPresent(countBefore(silentBefore), overdue());
     }
 
-    /** Marks each slice of a span that has just been sealed with the number of leases that had not got past it. */
-    void onSealed(Span sealed, long latenessMillis) {
+    /** Marks each slice of a span that has just been sealed with the number of leases that had not got past it, or with {@code least} if that is more. */
+    void onSealed(Span sealed, long latenessMillis, int least) {
         long from = sealed.start();
         int passed = 0;
         for (var hold : holds.headMap(sealed.end() + latenessMillis).entrySet()) {
             long firstLacking = Math.max(from, Span.sliceOf(hold.getKey() - latenessMillis));
-            mark(new Span(from, firstLacking), passed);
+            mark(new Span(from, firstLacking), Math.max(least, passed));
             from = firstLacking;
             passed += hold.getValue();
         }
-        mark(new Span(from, sealed.end()), passed);
+        mark(new Span(from, sealed.end()), Math.max(least, passed));
     }
 
     void write(ByteWriter out) {

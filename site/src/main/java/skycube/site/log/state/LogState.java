@@ -1,9 +1,11 @@
 package skycube.site.log.state;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.ByteReader;
@@ -64,6 +66,9 @@ public final class LogState {
     private final Leases leases = new Leases(this::hasRulesOfFormat9);
     private final RecentBodyDigests bodies = new RecentBodyDigests(
             () -> hasRulesOfFormat9() ? Attempt.RETRY_WITHIN_MILLIS : RETRY_WITHIN_MILLIS_IN_FORMAT_8);
+    /** The leases that cannot get past the start of the drain. A checkpoint leaves them out, since their producers try again. */
+    private final Set<String> refusedByDrain = new HashSet<>();
+
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private HubCheckResults hubCheckResults = HubCheckResults.NONE;
@@ -121,7 +126,10 @@ public final class LogState {
         return switch (request) {
             case VoteRequest.ReadLog read -> digests.answer(read);
             case VoteRequest.Drain(long id, Span span) -> {
-                hubCheckResults = hubCheckResults.withDrainUntil(span.end());
+                hubCheckResults =
+                        catalog.fleet().filter(Feature.CLOSING_DRAINS::isOnIn).isPresent()
+                                ? hubCheckResults.replacing(drain().askedFor(span, sealedBefore))
+                                : hubCheckResults.with(SiteDrain.until(span.end()));
                 yield new VoteReply.Drained(
                         id, Arrays.stream(recordWriter.slices(span)).boxed().toList());
             }
@@ -170,7 +178,9 @@ public final class LogState {
         return new LeaseSummary(
                 leases.count(),
                 leases.silence().present(),
-                leases.sealLimit(settings.latenessMillis()),
+                drain().isClosing(sealedBefore)
+                        ? leases.sealLimitWithout(refusedByDrain, settings.latenessMillis())
+                        : leases.sealLimit(settings.latenessMillis()),
                 leases.runOutBefore());
     }
 
@@ -310,7 +320,7 @@ public final class LogState {
     private Outcome saveAndRenew(Submission submission, byte[] encoded) {
         Outcome outcome = refusalOf(submission.renewal())
                 .or(() -> recall(submission))
-                .or(() -> refusalWhileDrained(submission.batch()))
+                .or(() -> refusalWhileDrained(submission))
                 .or(() -> refusalOfOldRecords(submission.batch()))
                 .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
         if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
@@ -319,12 +329,20 @@ public final class LogState {
         return outcome;
     }
 
-    /** A batch without records only asks a question, or renews a lease. */
-    private Optional<Refusal> refusalWhileDrained(Batch batch) {
-        return hubCheckResults
-                .drainAt(sealedBefore)
-                .filter(_ -> batch.size() > 0)
-                .map(why -> new Refusal(Trouble.UNAVAILABLE, why));
+    private SiteDrain drain() {
+        return hubCheckResults.drain();
+    }
+
+    private Optional<Refusal> refusalWhileDrained(Submission submission) {
+        Optional<String> reason = drain().refusalOf(submission.batch(), sealedBefore);
+        if (reason.isPresent() && drain().isClosing(sealedBefore)) {
+            hubCheckResults = hubCheckResults.replacing(drain().afterRefusal());
+            if (submission.sender() instanceof Sender sender
+                    && leases.of(sender.producer()).isPresent()) {
+                refusedByDrain.add(sender.producer());
+            }
+        }
+        return reason.map(why -> new Refusal(Trouble.UNAVAILABLE, why));
     }
 
     private Optional<Refusal> refusalOfOldRecords(Batch batch) {
@@ -416,12 +434,15 @@ public final class LogState {
 
     /** The leader may not have known of a lease when it proposed the seal, so the limit is applied here. No lease holds a drain. */
     private void seal(long proposed, long keepFrom, long neededFrom) {
-        long before = Math.min(
-                proposed, Math.max(leases.sealLimit(settings.latenessMillis()), hubCheckResults.drainedUntil()));
+        long before = Math.min(proposed, Math.max(leases.sealLimit(settings.latenessMillis()), drain().until()));
         if (before <= sealedBefore) {
             return;
         }
-        leases.onSealed(new Span(sealedBefore, before), settings.latenessMillis());
+        leases.onSealed(
+                new Span(sealedBefore, before), settings.latenessMillis(), before <= drain().marksBefore() ? 1 : 0);
+        if (!drain().isClosing(before)) {
+            refusedByDrain.clear();
+        }
         announceSilence();
         sealedBefore = before;
         bodies.forgetOld(before);

@@ -81,6 +81,7 @@ public final class SealPolicy {
     private int reachableBefore;
     private boolean wasClockInDoubt;
     private long settledBefore = Long.MAX_VALUE;
+    private SiteDrain drain = SiteDrain.NONE;
 
     /** @param isNewSite whether nothing was ever sealed, so that no failure can have held anybody up */
     public SealPolicy(long latenessMillis, boolean isNewSite, Now now) {
@@ -105,6 +106,10 @@ public final class SealPolicy {
 
     public void setLateness(long millis) {
         latenessMillis = millis;
+    }
+
+    public void setDrain(SiteDrain newest) {
+        drain = newest;
     }
 
     /** Each request that reached any node longer ago than this is known to have its outcome. */
@@ -182,10 +187,17 @@ public final class SealPolicy {
     public long poll(long sealedBefore, int reachable, Now now) {
         noticeFailures(reachable, now);
         producers.values().removeIf(progress -> progress.hasFallenSilent(now));
+        if (drain.whyNoBatchIsSaved(sealedBefore).isPresent()) {
+            quorumSince = now.elapsed(); // However short the drain is, a backlog follows it.
+        }
         if (reachable == 0 || isQuorumNew(now)) {
             return sealedBefore;
         }
-        long limit = Math.min(now.wall() - unappliedMillis, settledBefore) - MARGIN_MILLIS;
+        // A request that a drain refuses is never settled, and its producer gets no further than the drain's start.
+        boolean isRefusing = sealedBefore < drain.marksBefore();
+        long awaitedBefore = isRefusing ? drain.from() - Span.SLICE_MILLIS : Long.MAX_VALUE;
+        long limit =
+                Math.min(now.wall() - unappliedMillis, isRefusing ? Long.MAX_VALUE : settledBefore) - MARGIN_MILLIS;
         if (now.since(nodeAwayAt) < RETRY_MILLIS) {
             limit = Math.min(limit, now.wall() - RETRY_MILLIS);
         }
@@ -196,8 +208,8 @@ public final class SealPolicy {
             limit = Math.min(limit, hold.limit());
         }
         for (Progress progress : producers.values()) {
-            if (progress.reached >= sealedBefore && !progress.hasLapsed(now)) {
-                limit = Math.min(limit, progress.reached);
+            if (progress.reached >= sealedBefore && progress.reached < awaitedBefore && !progress.hasLapsed(now)) {
+                limit = Math.min(limit, progress.reached + progress.usualLag);
             }
         }
         return Math.max(sealedBefore, Span.sliceOf(limit - latenessMillis));
@@ -256,6 +268,15 @@ public final class SealPolicy {
         private long reached;
         private int futureBatches;
         private long leastLag;
+
+        /** The part of its lag that is no backlog. The lateness allows for it, so it holds no seal. */
+        private long usualLag;
+
+        /** The least lag since {@link #steadySince}, and the one that it had then. */
+        private long leastSteadyLag;
+
+        private long firstSteadyLag = Long.MAX_VALUE;
+        private long steadySince;
         private long renewedAt;
         private long heardAt;
         private long advancedAt;
@@ -279,6 +300,7 @@ public final class SealPolicy {
             advancedAt = time > reached ? now.elapsed() : advancedAt;
             reached = Math.max(reached, time);
             long lag = now.wall() - reached;
+            learnUsualLag(lag, excused || lag > latenessMillis, now);
             putBehindAt = lag <= latenessMillis ? Now.LONG_AGO : excused ? now.elapsed() : putBehindAt;
             boolean isRecovering = advancedAt == now.elapsed() && now.since(putBehindAt) < RECOVERY_MILLIS;
             if (excused
@@ -288,6 +310,17 @@ public final class SealPolicy {
                 leastLag = lag;
                 renewedAt = now.elapsed();
             }
+        }
+
+        /** A backlog shrinks, so a lag counts as usual once it has stayed within the lateness for 15 s, without shrinking. */
+        private void learnUsualLag(long lag, boolean mayBeBacklog, Now now) {
+            if (mayBeBacklog || lag <= firstSteadyLag - GAIN_MILLIS) {
+                firstSteadyLag = mayBeBacklog ? Long.MAX_VALUE : lag;
+                leastSteadyLag = lag;
+                steadySince = now.elapsed();
+            }
+            leastSteadyLag = Math.min(leastSteadyLag, lag);
+            usualLag = now.since(steadySince) >= HOLD_MILLIS ? leastSteadyLag : Math.min(usualLag, lag);
         }
 
         /** It can neither be heard nor gain on the clock while it waits for a receipt, or for a node that has failed. */

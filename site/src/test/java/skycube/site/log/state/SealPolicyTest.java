@@ -313,6 +313,22 @@ class SealPolicyTest {
         assertThat(sealed).isEqualTo(START);
     }
 
+    @Test
+    void aSteadyLagWithinTheLatenessDelaysNothing() {
+        policy.setLateness(60_000);
+        sealed = START - 60_000;
+        runTo(120_300, () -> send("p", elapsed - 50_000));
+        assertThat(sealed).isEqualTo(START + 60_000);
+    }
+
+    @Test
+    void aBacklogWithinTheLatenessIsNotTakenForASteadyLag() {
+        policy.setLateness(60_000);
+        sealed = START - 120_000;
+        runTo(40_000, () -> send("p", elapsed * 3 / 2 - 50_000));
+        assertThat(sealed).isEqualTo(START - 50_000);
+    }
+
     private void away(String follower) {
         reachable = 1;
         policy.onFollowerAway(follower, now());
