@@ -189,7 +189,8 @@ public final class DuckDbSession implements AutoCloseable {
         String values = IntStream.range(0, columns.size())
                 .mapToObj(place -> "CAST(%s AS %s) AS %s"
                         .formatted(
-                                value.apply(place),
+                                fromResult(
+                                        value.apply(place), columns.get(place).type()),
                                 columns.get(place).type(),
                                 Quoting.identifier(columns.get(place).name())))
                 .collect(joining(", "));
@@ -197,6 +198,11 @@ public final class DuckDbSession implements AutoCloseable {
                 ? ""
                 : "CREATE SCHEMA IF NOT EXISTS " + Quoting.identifier(table.schema()) + "; ";
         execute(schema + "CREATE OR REPLACE VIEW " + table.qualifiedName() + " AS SELECT " + values + source);
+    }
+
+    /** A result has a BLOB as two characters and its bytes in hex, which a cast would take for the bytes themselves. */
+    private static String fromResult(String value, String type) {
+        return type.equals("BLOB") ? "unhex(substr(CAST(" + value + " AS VARCHAR), 3))" : value;
     }
 
     private String stage(Table table) {

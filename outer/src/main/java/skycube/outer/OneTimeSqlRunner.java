@@ -175,8 +175,11 @@ public final class OneTimeSqlRunner {
             return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns(), parts);
         }
         try (var tables = new QuestionTables()) {
+            var limit = ScanLimit.of(
+                    Math.max(question.timeoutMillis(), SiteDialectCheck.outerMillis(question.timeoutMillis())),
+                    isAbandoned);
             for (QueryCutter.TableUse use : result.tables()) {
-                tables.add(use, question);
+                tables.add(use, question, limit);
             }
             long millis = SiteDialectCheck.outerMillis(question.timeoutMillis()) + tables.millisToScan();
             try (DuckDbSession session = (tables.areLarge() ? largePool : pool).open(millis, isAbandoned)) {

@@ -21,14 +21,14 @@ final class QuestionTables implements AutoCloseable {
     private final List<WindowTable.Scan> scans = new ArrayList<>();
     private final List<BlockTable> scanned = new ArrayList<>();
 
-    void add(QueryCutter.TableUse use, OneTimeQuestion question) throws InterruptedException {
+    void add(QueryCutter.TableUse use, OneTimeQuestion question, ScanLimit limit) throws InterruptedException {
         OptionalLong from =
                 LongStream.concat(use.from().stream(), question.from().stream()).max();
         OptionalLong to =
                 LongStream.concat(use.to().stream(), question.to().stream()).min();
         uses.add(use);
         if (use.table() instanceof WindowTable windows) {
-            scans.add(windows.scan(use, from, to));
+            scans.add(windows.scan(use, from, to, limit));
             scanned.add(scans.getLast().table());
         } else {
             loaded.add(use.table().asTable(use.name(), from, to));
@@ -45,6 +45,7 @@ final class QuestionTables implements AutoCloseable {
     }
 
     void giveTo(DuckDbSession session) {
+        scans.forEach(scan -> scan.requireNoneExpired(session));
         loaded.forEach(session::load);
         scanned.forEach(session::offer);
     }

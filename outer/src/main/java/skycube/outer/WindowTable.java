@@ -16,6 +16,9 @@ public interface WindowTable extends TableCatalog.Entry {
         /** How many rows the hub must look at for one pass. */
         long rowsToRead();
 
+        /** @throws UnansweredException if the question asks for windows that have expired, in a way that only its SQL shows */
+        default void requireNoneExpired(DuckDbSession session) {}
+
         /** False if more time alone can change the rows. */
         boolean isFinal();
 
@@ -27,7 +30,8 @@ public interface WindowTable extends TableCatalog.Entry {
     }
 
     /** Finds the windows that start in that range. It needs no child for that. */
-    Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to) throws InterruptedException;
+    Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to, ScanLimit limit)
+            throws InterruptedException;
 
     @Override
     default Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to) {

@@ -11,6 +11,11 @@ public enum Feature {
     DRAINS_APART_FROM_CLAIMS(11),
     /** The hubs tell each other which windows of each rule they have judged, by {@link PeerMessage.WindowsJudged}. */
     JUDGED_WINDOWS(10),
+    /**
+     * The finals of a query over answers lie only under its own fingerprint, where they are also archived. The hubs copy them from there, and
+     * each stores how far it has made them.
+     */
+    OWNED_READER_FINALS(11),
 
     /** The hubs tell the sites which views are watched, by {@link FlowMessage.Watched}, and the sites report all others less. */
     UNWATCHED_VIEWS(10),

@@ -4,6 +4,7 @@ import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Digest;
 
 /**
  * How a standing query beyond the sites' dialect is run. It is made once, when the query is added, so that both hubs and all
@@ -43,5 +44,10 @@ public record StoredQueryDecomposition(
             throw new CorruptException("a standing query has no part and no source");
         }
         return cut;
+    }
+
+    /** It is equal for queries whose outer SQL gives the same rows for a window, and names those rows on a hub's disk. */
+    public long fingerprint() {
+        return Digest.of(parts + description + lookups);
     }
 }

@@ -26,6 +26,7 @@ import skycube.outer.hub.OuterFinalsArchiver;
 import skycube.outer.hub.OuterFinalsMaker;
 import skycube.outer.hub.QueriesTable;
 import skycube.outer.hub.ReadableQueries;
+import skycube.outer.hub.ReaderFinalsMaker;
 import skycube.outer.hub.SitesTable;
 import skycube.outer.hub.StandingAnswerService;
 
@@ -60,6 +61,7 @@ record OuterSqlComponents(
                 hubCaller.hub().derivedFinals(),
                 HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
         OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::histories);
+        ReaderFinalsMaker.start(hubCaller, standing, hubCaller.hub()::histories);
         new OuterFinalsArchiver(hubCaller, standing).start(hubCaller.hub().derivedFinals());
         CpuMeter cpu = hubCaller.hub().cpu();
         cpu.start(

@@ -1,10 +1,13 @@
 package skycube.hub.answers;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import skycube.cube.Now;
+import skycube.cube.WindowSeries;
 import skycube.hub.answers.copying.PeerCopyCoordinator;
 import skycube.hub.answers.evaluating.CountedLossNotes;
 import skycube.hub.answers.evaluating.EvaluationBudget;
@@ -19,11 +22,14 @@ import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.policy.HubKnowledgeTracker;
 import skycube.hub.answers.policy.ShowPolicy;
 import skycube.hub.answers.reading.AnswerReader;
+import skycube.hub.answers.reading.ReaderBacklogFinder;
 import skycube.hub.answers.reading.WindowExpiry;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.FinalsArchiver;
 import skycube.hub.answers.stored.KeptPlansSweeper;
+import skycube.hub.answers.stored.ReaderProgressStore;
+import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
@@ -42,6 +48,9 @@ import skycube.hub.migration.LegacyFinalsMigration;
 import skycube.hub.migration.LegacyOpenWindowsMigration;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.QueryHistories;
+import skycube.hub.model.ReaderBacklog;
+import skycube.hub.model.Retention;
 import skycube.hub.model.Store;
 import skycube.hub.model.WindowCounts;
 import skycube.hub.model.WorkerPool;
@@ -52,6 +61,7 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetMessage;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
+import skycube.wire.QueryDefinition;
 import skycube.wire.TailMessage;
 
 /** Puts together the parts that make and serve answers, and tells them of the events that concern several. */
@@ -67,6 +77,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     private final WindowStore windowStore;
     private final SharedPlans sharedPlans;
     private final WindowExpiry expiry;
+    private final ReaderProgressStore readers;
     private final FinalsArchiver archiver;
     private final FinalPublisher publisher;
     private final Evaluator evaluator;
@@ -90,7 +101,8 @@ public final class AnswerComponents implements AnswerMessageListener {
             WindowStore windowStore,
             LinkState links,
             WorkerPool workerPool,
-            ClaimSender claims) {
+            ClaimSender claims,
+            Supplier<QueryHistories> catalog) {
         this.claims = claims;
         this.links = links;
         store = parts.store();
@@ -104,10 +116,11 @@ public final class AnswerComponents implements AnswerMessageListener {
         knowledge = new HubKnowledgeTracker(parts.draft(), links, claims.sent());
         var lossNotes = new CountedLossNotes(finals);
         publisher = new FinalPublisher(links, finals, claims);
+        readers = new ReaderProgressStore(store, catalog);
         expiry = new WindowExpiry(
-                sharedPlans, finals, new KeptPlansSweeper(store, finals, workerPool), links, knowledge::fleet);
+                sharedPlans, finals, new KeptPlansSweeper(store, finals, workerPool), readers, links, knowledge::fleet);
         archiver = new FinalsArchiver(store, finals, workerPool, parts.capacity(), this::standingPlans);
-        copies = new PeerCopyCoordinator(parts, windowStore, links, finals, publisher);
+        copies = new PeerCopyCoordinator(parts, windowStore, links, finals, readers, publisher);
         var sitesFinder = new WindowSitesFinder(ledger, links.sites().keptFields());
         long heapBytes = parts.capacity().heapBytes();
         var tails = new TailFetcher(parts.store(), links.sites()::knownLog, links.tails(), heapBytes);
@@ -152,6 +165,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         windowStore.setPacking(!next.isDraft() && Feature.PACKED_WINDOW_ENTRIES.isOnIn(next));
         knowledge.onFleet(next);
         finals.setWritesArchives(!next.isDraft() && Feature.ARCHIVED_FINALS.isOnIn(next));
+        readers.setOn(!next.isDraft() && Feature.OWNED_READER_FINALS.isOnIn(next));
         publisher.onFleetChanged();
         copies.onFleet(next);
 
@@ -256,6 +270,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         disconnectFollowers();
         sharedPlans.startOver(claimedThrough);
         claims.onFinalsLost();
+        readers.startOverAfter(time);
         finals.deleteEndingAfter(time);
     }
 
@@ -346,6 +361,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         sharedPlans.saveProgress();
         needs.refresh(time);
         publisher.tidy();
+        readers.forgetDeleted();
         archiver.poll(time);
         expiry.expireByOwnKeeps();
         costly.forgetOld(now);
@@ -397,6 +413,26 @@ public final class AnswerComponents implements AnswerMessageListener {
 
     public SharedPlans plans() {
         return sharedPlans;
+    }
+
+    public ReaderProgressStore readers() {
+        return readers;
+    }
+
+    /** It is empty while the other hub's finals are on their way, since copying them costs less. */
+    public List<ReaderBacklog> readerBacklogs(Retention retention) {
+        return isRefillingFinals() && links.peer().isUp()
+                ? List.of()
+                : new ReaderBacklogFinder(readers, sharedPlans, links).find(retention);
+    }
+
+    /** It is empty while the hub may not archive them. */
+    public Optional<StoredHistory> storedHistoryOf(DefinitionPeriod reader, Retention retention) {
+        WindowSeries kept = retention.keptWindows(reader);
+        QueryDefinition query = reader.definition();
+        return Optional.of(StoredHistory.ofReader(
+                        finals, readers.fingerprintOf(query), query.id(), kept.first() + kept.length() - 1))
+                .filter(_ -> readers.isOn());
     }
 
     public AnswerReader reader() {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import skycube.cube.Now;
+import skycube.hub.answers.stored.ReaderProgressStore;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.claims.SentClaims;
@@ -43,6 +44,7 @@ public final class ReplacementManager {
     private final SharedPlans plans;
     private final SentClaims sentClaims;
     private final DerivedFinalClaims derivedFinals;
+    private final ReaderProgressStore readers;
 
     /** By the id of each proposal, the elapsed time of the next try to decide it. */
     private final Map<Long, Long> proposals = new TreeMap<>();
@@ -57,7 +59,9 @@ public final class ReplacementManager {
             LinkComponents links,
             SharedPlans plans,
             SentClaims sentClaims,
-            DerivedFinalClaims derivedFinals) {
+            DerivedFinalClaims derivedFinals,
+            ReaderProgressStore readers) {
+        this.readers = readers;
         this.derivedFinals = derivedFinals;
         this.self = self;
         this.catalogStore = catalogStore;
@@ -156,6 +160,7 @@ public final class ReplacementManager {
 
     private void tidy() {
         var changes = new ArrayList<Catalog.Entry>();
+        Map<Long, Long> holds = readers.holdsOnSources();
         for (QueryHistory history : catalogStore.histories().all()) {
             List<DefinitionPeriod> periods = history.periods();
             if (periods.isEmpty() && isDeleted(history.entries().getFirst().queryId())) {
@@ -165,7 +170,14 @@ public final class ReplacementManager {
                 if (finished > 0 && !periods.get(finished - 1).isSettled()) {
                     changes.add(periods.get(finished).definition().at(Stage.SETTLED));
                 }
-                int expired = Math.min(finished, countLeading(periods, this::hasExpired));
+                // Once it is cleared away, a reader must take its windows for as long as any can be.
+                long readsAfter = holds.getOrDefault(history.first().id(), Long.MAX_VALUE);
+                int expired = Math.min(
+                        finished,
+                        countLeading(
+                                periods,
+                                period -> hasExpired(period)
+                                        && period.until() + QueryDefinition.MAX_WINDOW_MILLIS <= readsAfter));
                 periods.stream()
                         .limit(expired)
                         .skip(1)
@@ -181,14 +193,9 @@ public final class ReplacementManager {
                 || catalogStore.catalog().find(id).isPresent();
     }
 
-    /** The layer above the hub makes a derived query's finals, within moments of its sources'. */
     private boolean isFinished(DefinitionPeriod period) {
         return period.definition().isDerived()
-                ? plans.neededFrom(
-                                period.definition(),
-                                catalogStore.histories(),
-                                links.sites().time().sealed() - TIDY_MILLIS)
-                        >= period.until()
+                ? readers.isFinished(period)
                 : allParts(period, LiveQueryState::isFinished);
     }
 

@@ -29,6 +29,9 @@ public final class QueryHistories {
     /** It is worked out when it is first asked for. */
     private volatile @Nullable List<QueryDefinition> readers;
 
+    /** So is this. */
+    private volatile @Nullable List<DefinitionPeriod> derivedPeriods;
+
     private QueryHistories(TreePMap<Long, QueryHistory> byQueryId) {
         this.byQueryId = byQueryId;
     }
@@ -88,6 +91,16 @@ public final class QueryHistories {
                     .filter(QueryDefinition::isDerived)
                     .toList();
             readers = known;
+        }
+        return known;
+    }
+
+    /** The periods of all derived definitions. It gives the same list each time. */
+    public List<DefinitionPeriod> derivedPeriods() {
+        List<DefinitionPeriod> known = derivedPeriods;
+        if (known == null) {
+            known = periods().filter(period -> period.definition().isDerived()).toList();
+            derivedPeriods = known;
         }
         return known;
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.wire.QueryDefinition;
 import skycube.wire.Replacement;
@@ -94,6 +95,17 @@ public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod>
                 .filter(windows -> windows.first() < start && start % windows.slide() != 0)
                 .map(WindowSeries::slide)
                 .findFirst();
+    }
+
+    /** The starts of the windows whose definitions have expired and left the catalog. The first definition never leaves it. */
+    public Optional<Span> cleared() {
+        if (periods.size() < 2) {
+            return Optional.empty();
+        }
+        DefinitionPeriod next = periods.get(1);
+        long from = Math.max(from(), periods.getFirst().until());
+        long until = Math.min(next.from(), next.until());
+        return from < until ? Optional.of(new Span(from, until)) : Optional.empty();
     }
 
     public Stream<QueryDefinition> proposals() {

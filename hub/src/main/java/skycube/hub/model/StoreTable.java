@@ -36,6 +36,7 @@ public enum StoreTable {
     LOST_FINALS('g'),
     SENT_CLAIMS('K'),
     DERIVED_FINALS('^'),
+    READER_PROGRESS('>'),
 
     // Alerts.
     ALERT_RULES('y'),

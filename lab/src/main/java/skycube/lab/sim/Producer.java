@@ -41,6 +41,7 @@ final class Producer {
 
     private int floodPerSecond;
     private boolean isQuiet;
+    private long clockOffMillis;
     /** A log that takes another's place does not know how far this producer is, so this backlog may be late. */
     private boolean isBehindNewLog;
 
@@ -79,12 +80,17 @@ final class Producer {
         isQuiet = quiet;
     }
 
+    /** Its new records have times that are so much later than the simulation's. */
+    void setClockOff(long millis) {
+        clockOffMillis = millis;
+    }
+
     private void produce() {
         if (isQuiet || seams.isIdle(place.site(), timeline.now())) {
             return;
         }
         var hits = new ArrayList<LoggedRequest>();
-        LongSupplier time = () -> timeline.now() - random.nextLong(BATCH_MILLIS);
+        LongSupplier time = () -> timeline.now() + clockOffMillis - random.nextLong(BATCH_MILLIS);
         IntStream.range(0, count(load.recordsPerSecond()))
                 .forEach(_ -> hits.add(load.hit(time.getAsLong(), place, random)));
         IntStream.range(0, count(floodPerSecond))
@@ -94,7 +100,7 @@ final class Producer {
         }
         if (random.nextInt(40) == 0) {
             List<LoggedRequest> strays = random.longs(3, -60_000, 40_000)
-                    .mapToObj(off -> load.hit(timeline.now() + off, place, random))
+                    .mapToObj(off -> load.hit(timeline.now() + clockOffMillis + off, place, random))
                     .toList();
             history.site().save(null, batch(strays)).ifPresent(receipt -> history.add(receipt, strays, timeline.now()));
         }

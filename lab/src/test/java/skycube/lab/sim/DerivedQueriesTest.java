@@ -223,8 +223,9 @@ class DerivedQueriesTest {
 
     @Test
     @Slow
-    void aFinalOutlivesTheWindowsThatItReadAlsoAtAnEmptiedHubAndOneThatWasNotMadeInTimeIsMarked() throws Exception {
+    void aFinalOutlivesTheWindowsThatItReadAlsoAtAnEmptiedHubAndOneThatWasAskedForTooLateIsMarked() throws Exception {
         hubs.keepFinalsFor(Duration.ofHours(4));
+        client(EAST).makingFinals();
         client(EAST).register(hourly("health", HEALTH), false);
         client(EAST).register(hourly("total", "SELECT sum(hits) FROM answers.health"), false);
         client(EAST).register(hourly("unread", "SELECT sum(errors) FROM answers.health"), false);
@@ -233,6 +234,7 @@ class DerivedQueriesTest {
         leapTo(6 * HOUR_MILLIS);
         hubs.restartOn(WEST, new SimulatedHubStore());
         hubs.run(60);
+        client(EAST).register(hourly("late", "SELECT max(errors) FROM answers.health"), false);
 
         assertThat(hubs.read(WEST, "health", 0)).isInstanceOf(AnswerReply.Expired.class);
         assertThat(made.isFinal()).isTrue();
@@ -242,7 +244,9 @@ class DerivedQueriesTest {
                     .extracting(DerivedQueriesTest::valuesOf)
                     .isEqualTo(valuesOf(made));
             assertThat(client(hub).read("total", at(5 * 3_600), null).isFinal()).isTrue();
-            Answer late = client(hub).read("unread", at(2 * 3_600), null);
+            assertThat(client(hub).read("unread", at(2 * 3_600), null).isFinal())
+                    .isTrue();
+            Answer late = client(hub).read("late", at(2 * 3_600), null);
             assertThat(late.isFinal()).isFalse();
             assertThat(late.sites()).isNotEmpty().allMatch(Answer.Coverage::dataLoss);
         }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import skycube.app.alerts.HubAnswerFeed;
 import skycube.cube.Span;
@@ -29,6 +30,7 @@ import skycube.outer.hub.AnswersTable;
 import skycube.outer.hub.HubPartSource;
 import skycube.outer.hub.HubThreadCaller;
 import skycube.outer.hub.QueryDependencies;
+import skycube.outer.hub.ReaderFinalsMaker;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.QueryDefinition;
 
@@ -62,6 +64,12 @@ final class SimulatedSqlClient implements HubThreadCaller {
 
     StandingAnswerService standing() {
         return standing;
+    }
+
+    /** Makes the finals of queries over answers unread, as a hub's process does. */
+    SimulatedSqlClient makingFinals() {
+        ReaderFinalsMaker.start(this, standing, hub::histories);
+        return this;
     }
 
     AnswerFeed feed() {
@@ -196,8 +204,20 @@ final class SimulatedSqlClient implements HubThreadCaller {
     }
 
     Answer askOnce(String sql, Span span, TableCatalog tables) throws InterruptedException {
+        return askOnce(new OneTimeQuestion(sql, span, PATIENCE_MILLIS), tables, () -> false);
+    }
+
+    Answer askOnce(OneTimeQuestion question, BooleanSupplier isAbandoned) throws InterruptedException {
+        return askOnce(
+                question,
+                AnswersTable.catalog(this, standing, ReaderScope.EVERYTHING).or(lookups.catalog()),
+                isAbandoned);
+    }
+
+    private Answer askOnce(OneTimeQuestion question, TableCatalog tables, BooleanSupplier isAbandoned)
+            throws InterruptedException {
         return new OneTimeSqlRunner(hub.schema(), POOL, new HubPartSource(this), tables)
-                .answer(new OneTimeQuestion(sql, span, PATIENCE_MILLIS), () -> false)
+                .answer(question, isAbandoned)
                 .answer();
     }
 

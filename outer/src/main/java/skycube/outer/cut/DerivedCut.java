@@ -53,7 +53,7 @@ public record DerivedCut(String now, List<Source> sources, RowLocations location
     }
 
     /**
-     * The stored finals beside which those of a reader lie.
+     * The stored finals beside which release 0.4.0 put those of a reader.
      *
      * @param keepMillis their query's own {@code keep}, or 0
      */

@@ -60,6 +60,7 @@ public final class QueryCutter {
      * @param timeCondition SQL over the table's {@link TableCatalog.Entry#columnsOfTime}, which every needed row passes
      * @param keyFilter the same for its {@link TableCatalog.Entry#keyColumns}
      * @param wantsOnlyFinals whether its column {@code final} is true in every needed row
+     * @param timeTests there are none if {@code from} is present
      */
     public record TableUse(
             TableName name,
@@ -68,9 +69,10 @@ public final class QueryCutter {
             OptionalLong to,
             String timeCondition,
             KeyFilter keyFilter,
-            boolean wantsOnlyFinals) {
+            boolean wantsOnlyFinals,
+            WindowTimeTests timeTests) {
         public TableUse withKeyFilter(KeyFilter other) {
-            return new TableUse(name, table, from, to, timeCondition, other, wantsOnlyFinals);
+            return new TableUse(name, table, from, to, timeCondition, other, wantsOnlyFinals, timeTests);
         }
     }
 
@@ -250,7 +252,7 @@ public final class QueryCutter {
         }
         List<String> names = describe(text);
         JsonNode query = reads.putInto(written);
-        List<DerivedCut.Source> sources = reads.findUses(query, standIns, parts::warn);
+        List<DerivedCut.Source> sources = reads.findUses(query, now, standIns, parts::warn);
         normalizer.tables().values().removeIf(SourceTable.class::isInstance);
         selections.putAll(standIns);
         hasSourceWithUpperLimit = reads.sources().stream().anyMatch(SourceTable::hasUpperLimit);
@@ -275,7 +277,10 @@ public final class QueryCutter {
                 times.to() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(times.to()),
                 needs.conditionOn(table.columnsOfTime(), query),
                 needs.filterOn(table.keyColumns(), query),
-                needs.requires("final", query));
+                needs.requires("final", query),
+                times.from() == Long.MIN_VALUE && table.columnsOfTime().contains(WindowTimeTestFinder.START)
+                        ? new WindowTimeTestFinder(syntax, name).find(query)
+                        : WindowTimeTests.NONE);
     }
 
     private void createEmptyTables() {

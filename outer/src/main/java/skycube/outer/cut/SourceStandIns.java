@@ -89,16 +89,18 @@ final class SourceStandIns {
 
     /**
      * @param query what {@link #putInto} has given
+     * @param now see {@link DerivedCut#now}
      * @param fragments it gets the SQL that runs in the place of each stand-in
      */
-    List<DerivedCut.Source> findUses(JsonNode query, Map<JsonNode, OuterSqlFragment> fragments, Consumer<String> warn) {
+    List<DerivedCut.Source> findUses(
+            JsonNode query, String now, Map<JsonNode, OuterSqlFragment> fragments, Consumer<String> warn) {
         var uses = new ArrayList<DerivedCut.Source>();
         sources.forEach((name, table) -> {
             List<JsonNode> own = reads.stream()
                     .filter(read -> read.source().equals(name))
                     .map(Read::select)
                     .toList();
-            DerivedCut.Source use = new SourceUseFinder(syntax, table, own).find(name.name(), query);
+            DerivedCut.Source use = new SourceUseFinder(syntax, table, own).find(name.name(), query, now);
             OuterSqlFragment fragment = fragmentOf(uses.size(), use);
             own.forEach(select -> fragments.put(select, fragment));
             uses.add(use);

@@ -1,6 +1,7 @@
 package skycube.outer.cut;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.duckdb.TypedColumn;
 
@@ -11,6 +12,7 @@ import skycube.duckdb.TypedColumn;
  * @param layout the table's columns. The first two are the start and the end of a row's window
  * @param hasUpperLimit whether more records can make one of the source's rows vanish
  * @param seenMillis how far back from {@code now()} the reader sees it
+ * @param horizon it is present if windows within that reach have expired, as before an edit made {@code keep} longer
  */
 public record SourceTable(
         long query,
@@ -18,8 +20,12 @@ public record SourceTable(
         RowLocations locations,
         boolean hasUpperLimit,
         long seenMillis,
+        Optional<Horizon> horizon,
         DerivedCut.Anchor anchor)
         implements TableCatalog.Entry {
+    /** The reader's windows that end at {@code since} or later see none of the source's that ended by {@code lastGoneEnd}. */
+    public record Horizon(long lastGoneEnd, long since) {}
+
     @Override
     public List<TypedColumn> columns() {
         return layout.stream()

@@ -79,7 +79,7 @@ final class SourceUseFinder {
     }
 
     /** @param query it has the stand-ins */
-    DerivedCut.Source find(String name, JsonNode query) {
+    DerivedCut.Source find(String name, JsonNode query, String now) {
         visit(query, node -> {
             if (is(node, "SELECT_NODE")) {
                 examine(lineage.selectOf(node));
@@ -98,7 +98,7 @@ final class SourceUseFinder {
                         : List.of(),
                 canMerge ? List.copyOf(groupedKeys) : List.of(),
                 canMerge && is(query, "SELECT_NODE") ? summedOutputs(lineage.selectOf(query)) : List.of(),
-                bands(),
+                bands(now),
                 table.seenMillis(),
                 table.anchor());
     }
@@ -262,6 +262,7 @@ final class SourceUseFinder {
             return false;
         }
         return ((name.matches("min|max|bool_(and|or)") || (isDistinct && name.equals("count")))
+                        && childrenOf(call).size() == 1
                         && isSameInBand(call.get("children")))
                 || (name.matches("sum|min|max")
                         && !isDistinct
@@ -314,7 +315,7 @@ final class SourceUseFinder {
     }
 
     /** See {@link DerivedCut.Source#bands}. A test can change only at one of its constants, or just after it. */
-    private String bands() {
+    private String bands(String now) {
         Function<JsonNode, String> text =
                 node -> "(" + syntax.printExpression(node).replace("%", "%%") + ")";
         String needed = timeTerms.size() < standIns.size()
@@ -322,10 +323,15 @@ final class SourceUseFinder {
                 : timeTerms.values().stream()
                         .map(terms -> terms.stream().map(text).collect(joining(" AND ")))
                         .collect(joining(" OR "));
-        String constants = timeTests.stream()
-                .flatMap(test -> operandsOf(test).stream())
-                .filter(Constant::isConstant)
-                .map(time -> text.apply(syntax.template("try(epoch_ms(CAST(_0 AS TIMESTAMP)))", time)))
+        if (table.horizon().orElse(null) instanceof SourceTable.Horizon(long lastGoneEnd, long since)) {
+            needed = "(" + needed + ") AND (e > " + lastGoneEnd + " OR " + now + " < epoch_ms(" + since + "))";
+        }
+        String constants = Stream.concat(
+                        timeTests.stream()
+                                .flatMap(test -> operandsOf(test).stream())
+                                .filter(Constant::isConstant)
+                                .map(time -> text.apply(syntax.template("try(epoch_ms(CAST(_0 AS TIMESTAMP)))", time))),
+                        table.horizon().stream().map(horizon -> String.valueOf(horizon.lastGoneEnd())))
                 .distinct()
                 .collect(joining(", "));
         return "SELECT DISTINCT e, CAST([" + timeTests.stream().map(text).collect(joining(", ")) + "] AS VARCHAR), ("

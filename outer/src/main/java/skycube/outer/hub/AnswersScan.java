@@ -27,6 +27,8 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.stored.StoredWindows;
 import skycube.hub.model.Answer;
+import skycube.hub.model.AnswerReply;
+import skycube.outer.ScanLimit;
 import skycube.outer.UnansweredException;
 import skycube.outer.WindowCoverageSum;
 import skycube.outer.WindowTable;
@@ -41,6 +43,11 @@ final class AnswersScan implements WindowTable.Scan {
     /** Is told of each window that is not read from the disk. */
     interface Listener {
         default void onAnswer(Answer answer) {}
+
+        /** Whether an expired window counts while the hub holds its final for a standing query. */
+        default boolean readsHeldWindows() {
+            return false;
+        }
 
         /** The scan goes on without that window, unless this throws. */
         default void onExpired(UnansweredException expiry) {
@@ -75,6 +82,12 @@ final class AnswersScan implements WindowTable.Scan {
     private final AnswersCoverage coverage = new AnswersCoverage();
     private final NavigableMap<Long, List<ColumnBlock>> others = new TreeMap<>();
     private List<StoredWindows> stored = List.of();
+    private List<StoredHistory> parts = List.of();
+    private ScanLimit limit = ScanLimit.NONE;
+
+    /** The start of a derived query's oldest window that has not expired. */
+    private long firstKept;
+
     private boolean isFinal = true;
     private long otherRows;
     private long keptBytes;
@@ -99,7 +112,8 @@ final class AnswersScan implements WindowTable.Scan {
     }
 
     /** Finds the windows that start before {@code to} and before the definition's end, and have begun at that time. */
-    void find(WindowSeries windows, long to, long until, long time) throws InterruptedException {
+    void find(WindowSeries windows, long to, long until, long time, ScanLimit questions) throws InterruptedException {
+        limit = questions;
         try {
             findAll(windows, to, until, time);
         } catch (UnansweredException e) {
@@ -112,13 +126,20 @@ final class AnswersScan implements WindowTable.Scan {
         isFinal = to <= time;
         long end = Math.min(Math.min(to, until), time + 1);
         var archiver = new OuterFinalsArchiver(hub, standing);
-        List<StoredHistory> parts = archiver.partsOf(query);
-        LongList starts = findStored(parts, windows, end);
+        parts = archiver.partsOf(query);
+        if (query.isDerived()) {
+            firstKept = hub.ask((it, now) -> it.histories()
+                    .periodOf(query)
+                    .map(period -> it.retention(now).keptWindows(period).first())
+                    .orElse(Long.MAX_VALUE));
+        }
+        LongList starts = findStored(windows, end);
         if (query.hasOuterSql()
                 && !parts.isEmpty()
                 && pastHoursOf(starts, time) instanceof long[] hours
                 && hours.length > 0) {
             for (long hour : hours) {
+                limit.requireClient();
                 memory.archiving().lockInterruptibly();
                 try {
                     archiver.archive(query, until, parts, hour);
@@ -126,7 +147,7 @@ final class AnswersScan implements WindowTable.Scan {
                     memory.archiving().unlock();
                 }
             }
-            starts = findStored(parts, windows, end);
+            starts = findStored(windows, end);
         }
         for (int from = 0; from < starts.size(); from += WINDOWS_PER_TURN) {
             askHubFor(starts.subList(from, Math.min(starts.size(), from + WINDOWS_PER_TURN)));
@@ -178,7 +199,7 @@ final class AnswersScan implements WindowTable.Scan {
     }
 
     /** Returns the starts of the windows that only the hub can give. */
-    private LongList findStored(List<StoredHistory> parts, WindowSeries windows, long end) {
+    private LongList findStored(WindowSeries windows, long end) {
         var starts = new LongArrayList();
         if (parts.isEmpty() && query.isDerived()) {
             windows.begunBy(end - 1).forEach(window -> starts.add(window.start()));
@@ -233,11 +254,13 @@ final class AnswersScan implements WindowTable.Scan {
         var run = new ArrayList<Answer>();
         for (int place = 0; place < starts.size(); place++) {
             Answer answer = null;
+            limit.requireClient();
             try {
                 answer = query.isDerived()
                         ? ofDerived(starts.getLong(place))
-                        : replies.get(place).orElse(null) instanceof PartAnswers parts
-                                ? standing.whole(query, parts.answers(), shared).answer()
+                        : replies.get(place).orElse(null) instanceof PartAnswers reply
+                                ? standing.whole(query, answersOf(reply, starts.getLong(place)), shared)
+                                        .answer()
                                 : null;
             } catch (UnansweredException e) {
                 if (e.reason() == UnansweredException.Reason.NOT_FOUND) {
@@ -267,10 +290,35 @@ final class AnswersScan implements WindowTable.Scan {
         keep(run);
     }
 
+    private List<Answer> answersOf(PartAnswers reply, long start) {
+        if (listener.readsHeldWindows() && reply.lookups().stream().anyMatch(AnswerReply.Expired.class::isInstance)) {
+            List<Answer> held = parts.stream()
+                    .flatMap(part -> part.held(query.windows().window(start)).stream())
+                    .toList();
+            if (held.size() == parts.size()) {
+                return held;
+            }
+        }
+        return reply.answers();
+    }
+
     private @Nullable Answer ofDerived(long start) throws InterruptedException {
-        return use.wantsOnlyFinals()
-                ? standing.derived().finalOf(query, start).orElse(null)
-                : standing.derived().answer(query, start, null, DerivedAnswers.Positions.AS_READ);
+        if (start >= firstKept
+                && standing.derived()
+                                .stored(query, query.windows().window(start))
+                                .orElse(null)
+                        instanceof Answer made) {
+            return made;
+        }
+        limit.requireTimeToWorkOut(query.name());
+        DerivedAnswers.Outcome outcome =
+                standing.derived().forScan(query, start, use.wantsOnlyFinals(), listener.readsHeldWindows(), limit);
+        // An open answer carries a mark for that. A question that wants only finals would go without the window
+        // unawares.
+        if (listener.readsHeldWindows() || outcome.answer().isEmpty()) {
+            outcome.loss().ifPresent(listener::onExpired);
+        }
+        return outcome.answer().orElse(null);
     }
 
     /** Small answers of neighbouring windows share their blocks. */

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,8 +14,12 @@ import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QueryTimeline;
+import skycube.hub.model.Retention;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.outer.ReaderScope;
+import skycube.outer.ScanLimit;
 import skycube.outer.UnansweredException;
 import skycube.outer.WindowTable;
 import skycube.outer.cut.DerivedCut;
@@ -31,6 +36,7 @@ public final class AnswersTable implements WindowTable {
 
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
+    private final QueryHistory history;
     private final List<DefinitionPeriod> periods;
     private final Function<QueryDefinition, Optional<SharedAnswerFilter>> filters;
 
@@ -40,17 +46,19 @@ public final class AnswersTable implements WindowTable {
     private final HistoryLayout layout;
 
     /**
-     * @param periods those of one query, the oldest first
+     * @param periods those of that history which may be read, the oldest first
      * @param filters gives none for a definition whose rows the reader sees whole
      */
     AnswersTable(
             HubThreadCaller hub,
             StandingAnswerService standing,
+            QueryHistory history,
             List<DefinitionPeriod> periods,
             Function<QueryDefinition, Optional<SharedAnswerFilter>> filters) {
         this.filters = filters;
         this.hub = hub;
         this.standing = standing;
+        this.history = history;
         this.periods = periods;
         layouts = periods.stream()
                 .map(period ->
@@ -68,9 +76,10 @@ public final class AnswersTable implements WindowTable {
 
     /** It is empty if the reader may read none of that query's windows. */
     public static Optional<TableCatalog.Entry> of(QueryDefinition query, HubThreadCaller hub, ReadableQueries reader) {
-        return Optional.of(reader.periodsOf(query))
+        QueryHistory history = reader.hub().historyOf(query);
+        return Optional.of(reader.periodsOf(query, history))
                 .filter(periods -> !periods.isEmpty())
-                .map(periods -> new AnswersTable(hub, reader.standing(), periods, reader::filterFor));
+                .map(periods -> new AnswersTable(hub, reader.standing(), history, periods, reader::filterFor));
     }
 
     private static Optional<TableCatalog.Entry> called(String name, HubThreadCaller hub, ReadableQueries reader) {
@@ -123,19 +132,32 @@ public final class AnswersTable implements WindowTable {
         return layout.keys();
     }
 
-    /** A window that has expired or cannot be had is an error, since a sum would silently lack it. Without {@code from}, the table begins after the expired ones. */
+    /** A window that has expired or cannot be had is an error, since a sum would silently lack it. Without {@code from}, the table begins at the oldest that is kept. */
     @Override
-    public Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to) throws InterruptedException {
-        long fleetMillis = hub.ask(Hub::finalsKeptMillis);
-        long time = hub.ask(Hub::time);
+    public Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to, ScanLimit limit)
+            throws InterruptedException {
+        Retention retention = hub.ask(Hub::retention);
+        QueryTimeline timeline = timelineBy(retention);
+        long time = retention.time();
         long end = to.orElse(Long.MAX_VALUE);
-        var whole = new HistoryScan(use.name(), columns(), end <= time);
+        long start = from.orElse(
+                timeline.oldestKept().map(QueryTimeline.Stretch::from).orElse(QueryDefinition.MAX_MILLIS));
+        List<QueryTimeline.Stretch> passed =
+                from.isPresent() ? List.of() : timeline.goneIn(Long.MIN_VALUE, Math.min(start, end));
+        // The hub itself says whether a window of a definition that it still has is there.
+        if (timeline.goneIn(start, end).stream()
+                        .anyMatch(gone -> from.isEmpty() || gone.state() == QueryTimeline.State.CLEARED)
+                || (!passed.isEmpty() && end <= start)) {
+            throw new UnansweredException(
+                    UnansweredException.Reason.EXPIRED,
+                    "windows of " + use.name() + " in that time have expired. Those that end after "
+                            + Instant.ofEpochMilli(timeline.lastGoneEnd()) + " are kept");
+        }
+        var whole = new HistoryScan(use, columns(), end <= time, passed);
         try {
             for (int place = 0; place < periods.size(); place++) {
                 DefinitionPeriod period = periods.get(place);
-                WindowSeries windows = from.isPresent()
-                        ? period.definition().windows().startingFrom(from.getAsLong())
-                        : period.keptWindows(fleetMillis, time);
+                WindowSeries windows = period.definition().windows().startingFrom(start);
                 if (windows.first() < Math.min(end, period.until())) {
                     AnswersLayout own = layouts.get(place);
                     var scan = new AnswersScan(
@@ -148,7 +170,7 @@ public final class AnswersTable implements WindowTable {
                             new AnswersScan.Listener() {},
                             filters.apply(period.definition()));
                     whole.add(scan, layout.placesIn(own));
-                    scan.find(windows, end, period.until(), time);
+                    scan.find(windows, end, period.until(), time, limit);
                 }
             }
         } catch (InterruptedException | RuntimeException e) {
@@ -156,6 +178,10 @@ public final class AnswersTable implements WindowTable {
             throw e;
         }
         return whole;
+    }
+
+    private QueryTimeline timelineBy(Retention retention) {
+        return QueryTimeline.of(history, retention).within(periods);
     }
 
     /**
@@ -167,8 +193,12 @@ public final class AnswersTable implements WindowTable {
         QueryDefinition query = period.definition();
         CompiledQuery compiled = standing.compile(query);
         List<SourceColumn> own = compiled.asSource();
-        long fleetMillis = hub.ask(Hub::finalsKeptMillis);
-        long kept = period.keep(fleetMillis).orElse(fleetMillis);
+        Retention retention = hub.ask(Hub::retention);
+        long kept = retention.keptMillis(period);
+        long seen = kept
+                - Math.clamp(
+                        kept / 16, Math.min(kept / 2, FinalAnswerStore.HOUR_MILLIS), 24 * FinalAnswerStore.HOUR_MILLIS);
+        long lastGoneEnd = timelineBy(retention).lastGoneEnd();
         return new SourceTable(
                 query.queryId(),
                 IntStream.range(0, own.size())
@@ -180,11 +210,9 @@ public final class AnswersTable implements WindowTable {
                         .toList(),
                 standing.locationsOf(query),
                 standing.hasUpperLimit(query),
-                kept
-                        - Math.clamp(
-                                kept / 16,
-                                Math.min(kept / 2, FinalAnswerStore.HOUR_MILLIS),
-                                24 * FinalAnswerStore.HOUR_MILLIS),
+                seen,
+                Optional.of(new SourceTable.Horizon(lastGoneEnd, retention.time()))
+                        .filter(_ -> lastGoneEnd > Math.max(0, retention.time() - seen)),
                 compiled.derived()
                         .map(cut -> cut.sources().getFirst().anchor())
                         .orElseGet(() -> new DerivedCut.Anchor(

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
@@ -13,6 +12,7 @@ import skycube.outer.cut.SourceColumn;
 import skycube.outer.tree.Trees;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
+import skycube.wire.StoredQueryDecomposition;
 
 /**
  * A standing query's cut, and the plans of its parts. It is made from the definition alone, without a child.
@@ -29,9 +29,7 @@ public record CompiledQuery(
                 query,
                 query.cut().map(CutQueryCodec::load).orElseGet(() -> CutQuery.of(plans.getFirst())),
                 plans,
-                query.cut()
-                        .map(cut -> Digest.of(cut.parts() + cut.description() + cut.lookups()))
-                        .orElse(0L),
+                query.cut().map(StoredQueryDecomposition::fingerprint).orElse(0L),
                 query.cut().flatMap(CutQueryCodec::loadDerived));
     }
 

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Digest;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
@@ -20,12 +19,10 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Answer.Coverage;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.DefinitionPeriod;
-import skycube.hub.model.ResultStore;
-import skycube.outer.OuterRows;
+import skycube.outer.ScanLimit;
 import skycube.outer.UnansweredException;
 import skycube.outer.UnansweredException.Reason;
 import skycube.outer.WindowCoverageSum;
-import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
 import skycube.wire.QueryDefinition;
 
@@ -42,10 +39,24 @@ final class DerivedAnswers {
         AS_READ
     }
 
+    /**
+     * @param answer it is empty if only a final was wanted, and there is none
+     * @param loss it is present if a needed window has expired or failed for good, so that this hub can never make it final
+     */
+    record Outcome(Optional<Answer> answer, Optional<UnansweredException> loss) {}
+
+    /** @param mayBeExpired whether a window counts that has expired, but is held for a query that reads it */
+    private record Request(
+            @Nullable DerivedRevision after,
+            Positions positions,
+            boolean onlyFinal,
+            boolean mayBeExpired,
+            ScanLimit limit) {}
+
     private final HubThreadCaller hub;
     private final StandingAnswerService standing;
     private final OuterEvaluator evaluator;
-    private final DerivedResultStore finals;
+    private final ReaderFinals finals;
     private final SourceChanges changes;
     private final SourceReader sources;
     private final long process = new SplittableRandom().nextLong() | 1;
@@ -63,7 +74,7 @@ final class DerivedAnswers {
         this.hub = hub;
         this.standing = standing;
         this.evaluator = evaluator;
-        this.finals = finals;
+        this.finals = new ReaderFinals(finals);
         changes = new SourceChanges(hub::wallMillis);
         sources = new SourceReader(hub, standing, pool, changes, memoryBytes);
     }
@@ -86,35 +97,54 @@ final class DerivedAnswers {
             throw new UnansweredException(
                     Reason.INVALID, "that is a revision of the window that starts at " + after.start());
         }
-        return read(query, start, after, positions, false).orElseThrow();
+        return read(query, start, new Request(after, positions, false, false, ScanLimit.NONE))
+                .answer()
+                .orElseThrow();
     }
 
-    /** It runs no SQL for a window that is not final. */
-    Optional<Answer> finalOf(QueryDefinition query, long start) throws InterruptedException {
-        return read(query, start, null, Positions.AS_READ, true);
+    /** With {@code onlyFinal}, it runs no SQL for a window that is not final. */
+    Outcome forScan(QueryDefinition query, long start, boolean onlyFinal, boolean mayBeExpired, ScanLimit limit)
+            throws InterruptedException {
+        return read(query, start, new Request(null, Positions.AS_READ, onlyFinal, mayBeExpired, limit));
     }
 
     /** The final answer, if the hub has made or copied it. */
     Optional<Answer> stored(QueryDefinition definition, Span window) {
-        CompiledQuery query = standing.compile(definition);
-        CutQuery cut = query.cutAt(window.end());
-        return finals.getWhole(
-                addressOf(query, window),
-                window,
-                DerivedRevision.ofFinal(window).text(),
-                cut.names(),
-                blocks -> OuterRows.ofBlocks(blocks, cut));
+        return finals.get(standing.compile(definition), window);
     }
 
-    private Optional<Answer> read(
-            QueryDefinition query, long start, @Nullable DerivedRevision after, Positions positions, boolean onlyFinal)
-            throws InterruptedException {
-        SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, it, now));
+    boolean isStored(QueryDefinition definition, Span window) {
+        return finals.has(standing.compile(definition), window);
+    }
+
+    /** See {@link SourceReader#readsAfter}. */
+    Map<Long, Long> readsAfter(QueryDefinition query, Span window) throws InterruptedException {
+        return sources.readsAfter(standing.compile(query).derived().orElseThrow(), window);
+    }
+
+    /** A window whose SQL fails while it is open may yet get a final. */
+    private static Optional<UnansweredException> lossIn(WindowsSummary windows) {
+        return Optional.of(windows)
+                .filter(WindowsSummary::hasExpired)
+                .map(lossy -> lossy.failure().orElseGet(DerivedAnswers::sourcesExpired))
+                .filter(loss -> loss.reason() != Reason.NOT_YET);
+    }
+
+    private static UnansweredException sourcesExpired() {
+        return new UnansweredException(Reason.EXPIRED, "the answers that this window reads have expired");
+    }
+
+    private Outcome read(QueryDefinition query, long start, Request request) throws InterruptedException {
+        SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, request.limit(), it, now));
         Span window = query.windows().window(start);
-        DefinitionPeriod period = periodWith(window, query, state, after != null);
-        Optional<Answer> stored = stored(query, window);
+        DefinitionPeriod period = periodWith(window, query, state, request.after() != null);
+        boolean isExpired = start < state.retention().keptWindows(period).first();
+        Optional<Answer> stored = isExpired && !request.mayBeExpired() ? Optional.empty() : stored(query, window);
         if (stored.isPresent()) {
-            return stored;
+            return new Outcome(stored, Optional.empty());
+        }
+        if (isExpired && (!request.mayBeExpired() || start < state.madeBefore())) {
+            throw new UnansweredException(Reason.EXPIRED, "that window has expired");
         }
         if (new QueryDependencies(hub, standing)
                         .problemOf(query, state.histories())
@@ -143,15 +173,17 @@ final class DerivedAnswers {
             boolean isReady = read.all().isFinal() && window.end() <= state.endedBy();
             boolean isFinal =
                     isReady && hub.await(0, (it, now) -> it.claimDerivedFinal(query, window, state.histories(), now));
-            if (onlyFinal && !isFinal) {
-                return Optional.empty();
+            if (request.onlyFinal() && !isFinal) {
+                return new Outcome(Optional.empty(), lossIn(read.all()));
             }
-            Answer part = partOf(window, read, tables, isReady, isFinal, state, after, positions);
+            Answer part = partOf(window, read, tables, isReady, isFinal, state, request.after(), request.positions());
             Answer whole = evaluator.answer(compiled, List.of(part)).answer();
             if (isFinal) {
-                store(compiled, whole, period.keep(state.finalsKeptMillis()));
+                finals.put(compiled, whole, period.keep(state.retention().fleetMillis()), state.ownsFinals());
+                // Another thread may have stored or copied it first.
+                return new Outcome(stored(query, window).or(() -> Optional.of(whole)), Optional.empty());
             }
-            return Optional.of(whole);
+            return new Outcome(Optional.of(whole), lossIn(read.all()));
         } catch (ExpiredFinalException _) {
             throw new UnansweredException(Reason.NOT_YET, "a window was deleted while it was read; ask again");
         } catch (DuckDbException e) {
@@ -186,10 +218,7 @@ final class DerivedAnswers {
             throw new UnansweredException(
                     isKnownElsewhere ? Reason.NOT_YET : Reason.NOT_FOUND, "that window has not begun");
         }
-        if (window.start()
-                < period.keptWindows(state.finalsKeptMillis(), state.time()).first()) {
-            throw new UnansweredException(Reason.EXPIRED, "that window has expired");
-        }
+
         return period;
     }
 
@@ -209,7 +238,7 @@ final class DerivedAnswers {
         WindowsSummary all = read.all();
         WindowCoverageSum coverage = all.coverage();
         if (all.hasExpired() && all.isEmpty()) {
-            throw new UnansweredException(Reason.EXPIRED, "the answers that this window reads have expired");
+            throw sourcesExpired();
         }
         Map<String, Integer> silent = read.newest().coverage().sites().stream()
                 .collect(Collectors.toMap(Coverage::site, Coverage::silentProducers));
@@ -273,25 +302,5 @@ final class DerivedAnswers {
                         .filter(site -> !all.withRecords().contains(site))
                         .toList(),
                 coverage.drained());
-    }
-
-    private void store(CompiledQuery query, Answer answer, OptionalLong keep) {
-        ResultStore.Address address = addressOf(query, answer.window());
-        if (address.plan() == query.fingerprint()) {
-            keep.ifPresent(millis -> finals.hold(
-                    address, Math.max(answer.window().end(), query.definition().createdAt()) + millis));
-        }
-        finals.putWhole(address, answer, ((OuterRows) answer.rows()).blocks());
-    }
-
-    /** A final lies beside one of the first source's, so that an emptied hub copies it with that. It cannot if the two are kept for different times. */
-    private static ResultStore.Address addressOf(CompiledQuery query, Span window) {
-        DerivedCut.Anchor anchor =
-                query.derived().orElseThrow().sources().getFirst().anchor();
-        long name = Digest.of(query.fingerprint() + " " + window.start() + " " + window.end());
-        long end = Math.floorDiv(window.end(), anchor.slideMillis()) * anchor.slideMillis();
-        return anchor.keepMillis() == query.definition().options().keepMillis().orElse(0)
-                ? new ResultStore.Address(anchor.plan(), new Span(end - anchor.windowMillis(), end), name)
-                : new ResultStore.Address(query.fingerprint(), window, name);
     }
 }

@@ -111,7 +111,7 @@ final class DerivedFollower {
         joinedAt = readHub(it, now);
         isInOrder = from.isPresent();
         long newestFinal = Math.min(it.neededFrom(query), period.until()) - coming.slide();
-        coming = period.keptWindows(it.finalsKeptMillis(now), joinedAt).startingFrom(from.orElse(newestFinal));
+        coming = it.retention(now).keptWindows(period).startingFrom(from.orElse(newestFinal));
         overflowFrom = coming.first();
         coming = isInOrder
                 ? coming

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -10,9 +11,13 @@ import skycube.cube.columns.ValueColumn;
 import skycube.duckdb.BlockTable;
 import skycube.duckdb.DuckDbSession;
 import skycube.duckdb.TypedColumn;
+import skycube.hub.model.QueryTimeline;
+import skycube.outer.UnansweredException;
 import skycube.outer.WindowCoverageSum;
 import skycube.outer.WindowTable;
+import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableName;
+import skycube.outer.cut.WindowTimeTests;
 
 /** What one question reads of all definitions of a query, the oldest first. A column that a definition lacks is null in its windows. */
 final class HistoryScan implements WindowTable.Scan {
@@ -20,13 +25,21 @@ final class HistoryScan implements WindowTable.Scan {
     private record OneDefinition(AnswersScan scan, List<Integer> places) {}
 
     private final TableName name;
+    private final WindowTimeTests timeTests;
+    private final List<QueryTimeline.Stretch> passed;
     private final List<TypedColumn> columns;
     private final boolean isOver;
     private final List<OneDefinition> definitions = new ArrayList<>();
 
-    /** @param isOver whether no further window can begin in the question's span */
-    HistoryScan(TableName name, List<TypedColumn> columns, boolean isOver) {
-        this.name = name;
+    /**
+     * @param isOver whether no further window can begin in the question's span
+     * @param passed the expired windows that are left out since the question seems to have no lower limit
+     */
+    HistoryScan(
+            QueryCutter.TableUse use, List<TypedColumn> columns, boolean isOver, List<QueryTimeline.Stretch> passed) {
+        name = use.name();
+        timeTests = use.timeTests();
+        this.passed = passed;
         this.columns = columns;
         this.isOver = isOver;
     }
@@ -76,6 +89,18 @@ final class HistoryScan implements WindowTable.Scan {
     @Override
     public long rowsToRead() {
         return definitions.stream().mapToLong(one -> one.scan.rowsToRead()).sum();
+    }
+
+    @Override
+    public void requireNoneExpired(DuckDbSession session) {
+        if (passed.stream().anyMatch(gone -> timeTests.maySingleOut(gone.windows(), gone.until(), session))) {
+            throw new UnansweredException(
+                    UnansweredException.Reason.EXPIRED,
+                    "the windows of " + name + " before "
+                            + Instant.ofEpochMilli(passed.getLast().until())
+                            + " have expired, and the question may ask for some of them. Give \"from\", or compare window_start"
+                            + " with a later constant in the WHERE right above each read of the table");
+        }
     }
 
     @Override

@@ -13,11 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.FlatIterator;
-import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.cube.columns.KeyFilter;
-import skycube.hub.Hub;
 import skycube.hub.answers.stored.DerivedArchiveWriter;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.answers.stored.FinalAnswerStore;
@@ -53,28 +51,13 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
     /** The stored finals of each of the query's parts. It is empty if the query is gone. */
     List<StoredHistory> partsOf(QueryDefinition query) {
         if (query.isDerived()) {
-            return hub.ask((it, now) -> besideRoot(query, it, now));
+            return hub.ask(
+                    (it, now) -> it.storedHistoryOfReader(query, now).stream().toList());
         }
         List<StoredHistory> parts = hub.ask((it, _) -> query.parts().stream()
                 .flatMap(part -> it.storedHistory(part).stream())
                 .toList());
         return parts.size() == query.parts().size() ? parts : List.of();
-    }
-
-    /** A derived query has no archives while none of the queries that it rests on is left. */
-    private static List<StoredHistory> besideRoot(QueryDefinition query, Hub it, Now now) {
-        return it.histories().periodOf(query).stream()
-                .flatMap(period -> it.histories().rootsOf(query).reversed().stream()
-                        .flatMap(root ->
-                                it.storedHistory(root.definition().parts().getFirst()).stream())
-                        .map(root -> root.ofReader(
-                                query.id(),
-                                period.keptWindows(it.finalsKeptMillis(now), it.time(now))
-                                                .first()
-                                        + query.windows().length()
-                                        - 1)))
-                .limit(1)
-                .toList();
     }
 
     /** Copies those of the query's finals that start before {@code until}, end in that hour and are in no archive yet. */
@@ -98,8 +81,7 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
                 IntStream.range(0, columns.size())
                         .filter(place -> columns.get(place).bounds() == CutQuery.Bounds.KEY)
                         .boxed()
-                        .toList(),
-                !query.isDerived());
+                        .toList());
         for (Span window : missing) {
             List<Answer> finals = stored.stream()
                     .flatMap(part -> Optional.ofNullable(part.get(window)).map(it -> it.answerOf(window)).stream())

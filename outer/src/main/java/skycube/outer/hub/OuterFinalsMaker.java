@@ -19,7 +19,7 @@ import skycube.wire.QueryDefinition;
 
 /**
  * Runs the outer SQL of each window whose parts have become final, so that its answer is stored before anybody reads it. It has one
- * thread, and so uses one child however many queries there are. A window that it misses is made by its first reader.
+ * thread, and so uses one child however many queries there are. A window that it misses is made by its first reader. Queries over answers have the {@link ReaderFinalsMaker}.
  */
 public final class OuterFinalsMaker {
     private static final Logger LOG = LoggerFactory.getLogger(OuterFinalsMaker.class);
@@ -68,11 +68,7 @@ public final class OuterFinalsMaker {
                 updateIndex();
                 for (NewFinal next : batch) {
                     for (CompiledQuery query : byPlan.getOrDefault(next.plan, List.of())) {
-                        if (query.derived().isPresent()) {
-                            makeDerived(query.definition(), next.window);
-                        } else {
-                            make(query, next.window);
-                        }
+                        make(query, next.window);
                     }
                 }
                 Thread.sleep(GATHER_MILLIS);
@@ -107,24 +103,6 @@ public final class OuterFinalsMaker {
         }
     }
 
-    /** That window of a source may have been the last that some of the query's windows waited for. They become final in their order, up to one that did not wait. */
-    private void makeDerived(QueryDefinition query, Span ofSource) throws InterruptedException {
-        try {
-            for (long start = query.windows().endingAfter(ofSource.start()).first();
-                    ;
-                    start += query.windows().slide()) {
-                Span window = query.windows().window(start);
-                if (standing.derived().stored(query, window).isPresent()
-                        ? window.end() > ofSource.end()
-                        : standing.derived().finalOf(query, start).isEmpty()) {
-                    return;
-                }
-            }
-        } catch (RuntimeException e) {
-            LOG.debug("The next final answer of {} is left to its first reader", query.name(), e);
-        }
-    }
-
     @SuppressWarnings("ReferenceEquality")
     private void updateIndex() {
         QueryHistories present = catalog.get();
@@ -134,15 +112,21 @@ public final class OuterFinalsMaker {
             present.periods()
                     .filter(period -> !period.isSettled())
                     .map(DefinitionPeriod::definition)
-                    .filter(QueryDefinition::hasOuterSql)
-                    .map(standing::compile)
-                    .forEach(query -> present.rootsOf(query.definition()).stream()
-                            .flatMap(root -> standing.compile(root.definition()).plans().stream()
-                                    .map(plan -> SlidingPanePolicy.planFor(root.definition(), plan)
-                                            .fingerprint()))
-                            .distinct()
-                            .forEach(plan -> byPlan.computeIfAbsent(plan, _ -> new ArrayList<>())
-                                    .add(query)));
+                    .filter(query -> query.hasOuterSql() && !query.isDerived())
+                    .forEach(this::index);
+        }
+    }
+
+    private void index(QueryDefinition definition) {
+        try {
+            CompiledQuery query = standing.compile(definition);
+            query.plans().stream()
+                    .map(plan -> SlidingPanePolicy.planFor(definition, plan).fingerprint())
+                    .distinct()
+                    .forEach(plan ->
+                            byPlan.computeIfAbsent(plan, _ -> new ArrayList<>()).add(query));
+        } catch (RuntimeException | StackOverflowError e) {
+            LOG.debug("{} cannot be compiled, so the hub has suspended it", definition.name(), e);
         }
     }
 }

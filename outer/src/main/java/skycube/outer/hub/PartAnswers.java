@@ -23,6 +23,10 @@ record PartAnswers(
     /** It is for the hub's thread, and asks for all parts in one turn. */
     static CompletableFuture<PartAnswers> read(
             Hub hub, QueryDefinition query, long start, @Nullable String after, Now now) {
+        if (hub.historyOf(query).cleared().filter(gone -> gone.contains(start)).isPresent()) {
+            return CompletableFuture.failedFuture(new UnansweredException(
+                    UnansweredException.Reason.EXPIRED, "the windows of that time have expired"));
+        }
         var parts = new ArrayList<CompletableFuture<AnswerReply>>();
         String fitted = fitted(hub, query, after);
         DerivedRevision derived;

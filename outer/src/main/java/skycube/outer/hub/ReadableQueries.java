@@ -33,7 +33,10 @@ public record ReadableQueries(Hub hub, StandingAnswerService standing, ReaderSco
 
     /** Those of that query's definitions whose windows the reader may read. A replacement without {@code shared} takes all of them back. */
     public List<DefinitionPeriod> periodsOf(QueryDefinition query) {
-        QueryHistory history = hub.historyOf(query);
+        return periodsOf(query, hub.historyOf(query));
+    }
+
+    List<DefinitionPeriod> periodsOf(QueryDefinition query, QueryHistory history) {
         if (scope.includes(query)) {
             return history.periods();
         }

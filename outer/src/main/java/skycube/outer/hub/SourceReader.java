@@ -27,8 +27,14 @@ import skycube.duckdb.DuckDbSession;
 import skycube.hub.Hub;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QueryHistories;
+import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QueryTimeline;
+import skycube.hub.model.ReaderBacklog;
+import skycube.hub.model.Retention;
+import skycube.outer.ScanLimit;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.SourceColumn;
+import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
 
 /** Gathers what a derived query reads of its sources for one window. It is safe for any thread. */
@@ -42,14 +48,23 @@ final class SourceReader {
      * What the hub's thread has said for one read.
      *
      * @param endedBy see {@link Hub#endedBy}
+     * @param madeBefore see {@link ReaderBacklog#madeBefore}
+     * @param ownsFinals whether {@link Feature#OWNED_READER_FINALS} is on
+     * @param limit that of the question for which the read is made
      * @param roots by the id of each definition of a source
      */
     record HubState(
-            long time,
+            Retention retention,
             long endedBy,
-            long finalsKeptMillis,
+            long madeBefore,
+            boolean ownsFinals,
+            ScanLimit limit,
             QueryHistories histories,
-            Map<Long, SourceChanges.Roots> roots) {}
+            Map<Long, SourceChanges.Roots> roots) {
+        long time() {
+            return retention.time();
+        }
+    }
 
     /**
      * @param newest those of the windows that end within the reader's own, or else of the last one
@@ -90,14 +105,21 @@ final class SourceReader {
     }
 
     /** It is for the hub's thread. */
-    HubState stateFor(QueryDefinition query, Hub it, Now now) {
+    HubState stateFor(QueryDefinition query, ScanLimit limit, Hub it, Now now) {
         var roots = new HashMap<Long, SourceChanges.Roots>();
         query.sources().stream()
                 .flatMap(source -> it.histories().of(source).periods().stream())
                 .map(DefinitionPeriod::definition)
                 .forEach(source -> roots.put(
                         source.id(), changes.follow(it, source, query.windows().slide())));
-        return new HubState(it.time(now), it.endedBy(now), it.finalsKeptMillis(now), it.histories(), roots);
+        return new HubState(
+                it.retention(now),
+                it.endedBy(now),
+                it.readerProgress().madeBefore(query),
+                it.readerProgress().isOn(),
+                limit,
+                it.histories(),
+                roots);
     }
 
     /** Adds the rows to those tables. */
@@ -105,12 +127,52 @@ final class SourceReader {
         var summaries = new Summaries(WindowsSummary.NO_WINDOWS, WindowsSummary.NO_WINDOWS, Map.of());
         for (int number = 0; number < cut.sources().size(); number++) {
             DerivedCut.Source source = cut.sources().get(number);
-            for (DefinitionPeriod period : state.histories().of(source.query()).periods()) {
+            QueryHistory history = state.histories().of(source.query());
+            if (history.cleared().isPresent()
+                    && needsCleared(cut, source, window, QueryTimeline.of(history, state.retention()))) {
+                summaries = new Summaries(
+                        summaries.all().plus(WindowsSummary.EXPIRED), summaries.newest(), summaries.neededUntil());
+            }
+            for (DefinitionPeriod period : history.periods()) {
                 var read = new DefinitionRead(source, number, period, state, tables);
                 summaries = read.addTo(summaries, cut, window);
             }
         }
         return summaries;
+    }
+
+    /** By source, a time. That window reads none that ends by then. */
+    Map<Long, Long> readsAfter(DerivedCut cut, Span window) throws InterruptedException {
+        var times = new HashMap<Long, Long>();
+        for (DerivedCut.Source source : cut.sources()) {
+            // Of all windows with one start, the shortest ends first.
+            long first = bandsOf(cut, source, window, Span.SLICE_MILLIS).stream()
+                    .filter(Band::isNeeded)
+                    .mapToLong(Band::firstEnd)
+                    .findFirst()
+                    .orElse(0);
+            times.merge(source.query(), Math.max(first - 1, window.end() - source.seenMillis()), Math::min);
+        }
+        return times;
+    }
+
+    /** The length of the cleared windows is not known, so it tries the likeliest and the least. */
+    private boolean needsCleared(DerivedCut cut, DerivedCut.Source source, Span window, QueryTimeline timeline)
+            throws InterruptedException {
+        QueryTimeline.Stretch cleared = timeline.cleared().orElseThrow();
+        long firstEnd = Math.max(cleared.from(), window.end() - source.seenMillis()) + 1;
+        long lastEnd = Math.min(cleared.lastEnd(), window.end());
+        for (long length :
+                firstEnd > lastEnd ? List.<Long>of() : List.of(cleared.windows().length(), Span.SLICE_MILLIS)) {
+            List<Band> found = bandsOf(cut, source, window, length);
+            if (IntStream.range(0, found.size() - 1)
+                    .anyMatch(band -> found.get(band).isNeeded()
+                            && found.get(band).firstEnd() <= lastEnd
+                            && found.get(band + 1).firstEnd() > firstEnd)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -149,7 +211,9 @@ final class SourceReader {
         return new SourceScan(hub, standing, memory, period, state);
     }
 
-    private List<Band> bandsOf(String sql) throws InterruptedException {
+    private List<Band> bandsOf(DerivedCut cut, DerivedCut.Source source, Span window, long length)
+            throws InterruptedException {
+        String sql = cut.at(window.end(), source.bands()).formatted(length);
         if (bands.getIfPresent(sql) instanceof List<Band> known) {
             return known;
         }
@@ -225,9 +289,7 @@ final class SourceReader {
             long firstNewest = Math.min(window.start() / slide + 1, window.end() / slide);
             WindowsSummary all = before.all();
             WindowsSummary newest = before.newest();
-            List<Band> found = oldest > last * slide
-                    ? List.of()
-                    : bandsOf(cut.at(window.end(), source.bands()).formatted(windows.length()));
+            List<Band> found = oldest > last * slide ? List.of() : bandsOf(cut, source, window, windows.length());
             for (int band = 0; band + 1 < found.size(); band++) {
                 long first = Math.ceilDiv(Math.max(oldest, found.get(band).firstEnd()), slide);
                 long end = Math.min(last + 1, Math.ceilDiv(found.get(band + 1).firstEnd(), slide));

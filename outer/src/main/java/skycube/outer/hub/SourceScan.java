@@ -13,6 +13,7 @@ import skycube.hub.model.DefinitionPeriod;
 import skycube.outer.UnansweredException;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.TableName;
+import skycube.outer.cut.WindowTimeTests;
 import skycube.wire.QueryDefinition;
 
 /** Reads some windows of one definition of a source, as a question reads {@code answers.NAME}. A window that has expired or failed is noted, and is no error. */
@@ -38,18 +39,20 @@ final class SourceScan implements AnswersScan.Listener, AutoCloseable {
         layout = new AnswersLayout(standing.cutOf(source).columns());
         var use = new QueryCutter.TableUse(
                 new TableName(AnswersTable.SCHEMA, source.name()),
-                new AnswersTable(hub, standing, List.of(period), _ -> Optional.empty()),
+                new AnswersTable(
+                        hub, standing, state.histories().of(source.queryId()), List.of(period), _ -> Optional.empty()),
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 "true",
                 KeyFilter.ALL,
-                false);
+                false,
+                WindowTimeTests.NONE);
         scan = new AnswersScan(hub, standing, source, layout, use, memory, this, Optional.empty());
     }
 
     /** Finds those windows that start before {@code to}. */
     void find(WindowSeries windows, long to, long until) throws InterruptedException {
-        scan.find(windows, to, until, state.time());
+        scan.find(windows, to, until, state.time(), state.limit());
         scan.blocks()
                 .stored()
                 .forEach(finals -> summary = summary.plus(WindowsSummary.of(finals.sum(), state.endedBy())));
@@ -80,6 +83,11 @@ final class SourceScan implements AnswersScan.Listener, AutoCloseable {
         if (!answer.exact()) {
             inexact.add(new InexactWindow(layout.unlistedRowOf(answer), answer.unlisted() != null));
         }
+    }
+
+    @Override
+    public boolean readsHeldWindows() {
+        return true;
     }
 
     @Override

@@ -352,7 +352,8 @@ public final class StandingAnswerService {
             @Nullable String after,
             AnswerFollower one,
             Optional<SharedAnswerFilter> reader,
-            Now now) {
+            Now requestedAt) {
+        Now now = it.latest(requestedAt); // A stream can outlive a definition.
         String seen = PartAnswers.fitted(it, query, after);
         if (query.isDerived()) {
             return derived.follow(it, query, start, seen, one, now);

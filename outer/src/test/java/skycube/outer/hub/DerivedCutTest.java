@@ -122,6 +122,7 @@ class DerivedCutTest {
                 RowLocations.of(HEALTH),
                 false,
                 86_400_000,
+                Optional.empty(),
                 new DerivedCut.Anchor(1, 60_000, 60_000, 0));
         try (DuckDbSession session = POOL.open(30_000, () -> false)) {
             return QueryCutter.derived(session, Schema.CDN, _ -> Optional.of(table), sql.replace("RECENT", RECENT))

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.ReaderFinalStore;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.links.PeerHub;
@@ -223,7 +224,9 @@ public final class FinalsCopier {
     }
 
     private void queueReply(FinalWanted request) {
-        byte[] part = finals.part(request.plan(), request.window(), request.part());
+        byte[] part = request.part() == ReaderFinalStore.PAGE_PART
+                ? finals.derived().readers().exportPage(request.plan(), request.window())
+                : finals.part(request.plan(), request.window(), request.part());
         if (request.part() == 0
                 && part != null
                 && finals.derived().export(request.plan(), request.window()) instanceof byte[] derived

@@ -26,7 +26,8 @@ import skycube.wire.Session;
 /**
  * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
  * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no window, so it needs no site,
- * and little memory. Before that, the {@link ArchiveCopier} fetches what it can in bulk. It also copies the finals in the hours that the {@link OldFinalsExchange} names.
+ * and little memory. Before that, the {@link ArchiveCopier} fetches what it can in bulk. It also copies the finals in the hours that the {@link OldFinalsExchange} names, and
+ * waits for the {@link ReaderFinalsCopier}.
  *
  * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.
  *
@@ -66,6 +67,7 @@ public final class FinalsRecovery {
     private final FinalAnswerStore finals;
     private final FinalsCopier copier;
     private final ArchiveCopier archives;
+    private final ReaderFinalsCopier readers;
     private final LinkState links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
@@ -91,7 +93,14 @@ public final class FinalsRecovery {
     /** The last session for which the walks have ended. */
     private @Nullable Session finishedOn;
 
-    FinalsRecovery(Store store, FinalAnswerStore finals, FinalsCopier copier, ArchiveCopier archives, LinkState links) {
+    FinalsRecovery(
+            Store store,
+            FinalAnswerStore finals,
+            FinalsCopier copier,
+            ArchiveCopier archives,
+            ReaderFinalsCopier readers,
+            LinkState links) {
+        this.readers = readers;
         this.archives = archives;
         this.store = store;
         this.finals = finals;
@@ -236,7 +245,9 @@ public final class FinalsRecovery {
         return walks.isEmpty()
                 && unanswered.isEmpty()
                 && (!oldFinals.hasUnchecked() || queries.stream().noneMatch(this::keepsOlderWindows))
-                && (begunOn != null || (!links.peer().isUp() && knowsWhatItLacks(queries, now)));
+                && (begunOn != null
+                        ? readers.hasCaughtUpOn(begunOn)
+                        : !links.peer().isUp() && knowsWhatItLacks(queries, now));
     }
 
     /**
@@ -244,7 +255,10 @@ public final class FinalsRecovery {
      * other has more queries, or finals that were made on a read.
      */
     private boolean knowsWhatItLacks(Collection<LiveQueryState> queries, Now now) {
-        return !isKnownToLack || (links.hasAllQueries(now) && queries.stream().noneMatch(this::keepsOlderWindows));
+        return !isKnownToLack
+                || (links.hasAllQueries(now)
+                        && !readers.hasAnythingToCopy()
+                        && queries.stream().noneMatch(this::keepsOlderWindows));
     }
 
     /** Whether the query has windows that are past the retention, and is itself so new that their finals are kept. */

@@ -7,6 +7,8 @@ import skycube.hub.answers.finals.FinalPublisher;
 import skycube.hub.answers.revisions.AnswerVersion;
 import skycube.hub.answers.stored.ArchiveTransfer;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.answers.stored.ReaderFinalStore;
+import skycube.hub.answers.stored.ReaderProgressStore;
 import skycube.hub.answers.windows.PendingAnswer;
 import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.ledger.WindowStore;
@@ -25,6 +27,7 @@ public final class PeerCopyCoordinator {
     private final FinalAnswerStore finals;
     private final FinalsCopier copier;
     private final ArchiveCopier archives;
+    private final ReaderFinalsCopier readerCopier;
     private final SiteTotalsCopier totalsCopier;
     private final FinalsRecovery recovery;
     private final FinalPublisher publisher;
@@ -34,6 +37,7 @@ public final class PeerCopyCoordinator {
             WindowStore windowStore,
             LinkState links,
             FinalAnswerStore finals,
+            ReaderProgressStore readers,
             FinalPublisher publisher) {
         this.finals = finals;
         this.publisher = publisher;
@@ -41,7 +45,8 @@ public final class PeerCopyCoordinator {
         totalsCopier =
                 new SiteTotalsCopier(windowStore, links.peer(), parts.capacity().heapBytes());
         archives = new ArchiveCopier(finals, new ArchiveTransfer(parts.store(), finals), links.peer());
-        recovery = new FinalsRecovery(parts.store(), finals, copier, archives, links);
+        readerCopier = new ReaderFinalsCopier(finals.derived().readers(), readers, links);
+        recovery = new FinalsRecovery(parts.store(), finals, copier, archives, readerCopier, links);
     }
 
     public FinalsCopier finals() {
@@ -66,6 +71,7 @@ public final class PeerCopyCoordinator {
         switch (message) {
             case FinalWanted wanted when ArchiveCopier.isOfArchives(wanted.part()) -> archives.onWanted(wanted);
             case FinalPart part when ArchiveCopier.isOfArchives(part.part()) -> archives.onPart(part, now);
+            case FinalPart part when part.part() == ReaderFinalStore.PAGE_PART -> readerCopier.onPart(part, now);
             case FinalWanted wanted -> copier.onWanted(wanted);
             case FinalPart part -> copier.onPart(part, now);
 
@@ -83,6 +89,7 @@ public final class PeerCopyCoordinator {
         totalsCopier.poll(onNews, now);
         copier.poll(now).forEach(this::onCopyEnded);
         archives.poll(now).forEach(this::onCopyEnded);
+        readerCopier.poll(now);
     }
 
     private void onCopyEnded(FinalsCopier.Outcome outcome) {

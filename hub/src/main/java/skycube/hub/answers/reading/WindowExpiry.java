@@ -3,14 +3,17 @@ package skycube.hub.answers.reading;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.cube.WindowSeries;
 import skycube.hub.answers.policy.HubKnowledge;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.answers.stored.KeptPlansSweeper;
+import skycube.hub.answers.stored.ReaderProgressStore;
 import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.windows.LiveQueryState;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -18,6 +21,8 @@ import skycube.hub.answers.windows.SharedPlan;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.Retention;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open or parked does so only if it can never be final:
@@ -49,6 +54,7 @@ public final class WindowExpiry {
     private final SharedPlans sharedPlans;
     private final FinalAnswerStore finals;
     private final KeptPlansSweeper sweeper;
+    private final ReaderProgressStore readers;
     private final LinkState links;
     private final Supplier<HubKnowledge.FleetView> fleetView;
 
@@ -56,6 +62,7 @@ public final class WindowExpiry {
             SharedPlans sharedPlans,
             FinalAnswerStore finals,
             KeptPlansSweeper sweeper,
+            ReaderProgressStore readers,
             LinkState links,
             Supplier<HubKnowledge.FleetView> fleetView) {
         this.fleetView = fleetView;
@@ -63,6 +70,7 @@ public final class WindowExpiry {
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.sweeper = sweeper;
+        this.readers = readers;
         this.links = links;
     }
 
@@ -97,12 +105,16 @@ public final class WindowExpiry {
 
     /** The query's windows that ended by this time have expired, or are made only if somebody reads them. */
     public long keptFrom(LiveQueryState query) {
-        long earlyMillis =
-                Math.min(MAX_EARLY_MILLIS, MAX_EARLY_WINDOWS * query.windows().slide());
+
         long time = query.keepsAllAt(sealed())
-                ? Math.min(sealed(), query.definition().createdAt()) - earlyMillis
+                ? Math.min(sealed(), query.definition().createdAt()) - earlyMillisOf(query.windows())
                 : sealed();
         return Math.max(time - query.keptMillis(), query.expiredBy());
+    }
+
+    /** How far before the retention a new query's windows are made unread. */
+    static long earlyMillisOf(WindowSeries windows) {
+        return Math.min(MAX_EARLY_MILLIS, MAX_EARLY_WINDOWS * windows.slide());
     }
 
     /**
@@ -153,9 +165,11 @@ public final class WindowExpiry {
                 .mapToLong(
                         query -> Math.max(query.expiredBy(), query.firstWindow().end() - 1))
                 .reduce(time - finalsMillis, Math::min);
-        finals.expire(time, time - wholeHoursBy, this::neededUntil);
-        if (withOwnKeep().findAny().isPresent() || finals.hasHoldBefore(time - finalsMillis)) {
-            var expiredByPlan = new HashMap<Long, Long>();
+        Map<Long, Long> ofReaders =
+                keptForReaders(new Retention(finalsMillis, links.sites().time().expiredBy(), time));
+        finals.expire(time, time - ofReaders.values().stream().reduce(wholeHoursBy, Math::min), this::neededUntil);
+        if (withOwnKeep().findAny().isPresent() || !ofReaders.isEmpty() || finals.hasHoldBefore(time - finalsMillis)) {
+            var expiredByPlan = new HashMap<>(ofReaders);
             sharedPlans
                     .queries()
                     .forEach(query -> expiredByPlan.merge(
@@ -164,6 +178,27 @@ public final class WindowExpiry {
                             Math::min));
             sweeper.poll(expiredByPlan, time - finalsMillis);
         }
+    }
+
+    /**
+     * By the fingerprints of the queries over answers, and of the plans that they read, a time. The finals of windows that end later must stay. A
+     * source's window expires for everybody else as usual, and is only deleted later.
+     */
+    private Map<Long, Long> keptForReaders(Retention retention) {
+        var keptAfter = new HashMap<Long, Long>();
+        Map<Long, Long> holds = readers.holdsOnSources();
+        for (DefinitionPeriod reader : readers.readers()) {
+            WindowSeries needed = ReaderProgressStore.neededWindows(reader, retention, holds);
+            keptAfter.merge(
+                    readers.fingerprintOf(reader.definition()), needed.first() + needed.length() - 1, Math::min);
+        }
+        holds.forEach((source, after) -> readers.histories().of(source).periods().stream()
+                .flatMap(period -> sharedPlans.partsOf(period.definition()))
+                .forEach(part -> keptAfter.merge(
+                        part.sharedPlan().plan().fingerprint(),
+                        Math.max(after, part.firstWindow().end() - 1),
+                        Math::min)));
+        return keptAfter;
     }
 
     /** Lets the windows of queries with a keep of their own expire. No change of the fleet can lengthen that. */

@@ -17,12 +17,12 @@ public final class DerivedArchiveWriter {
     private final FinalAnswerStore finals;
     private final Archive.Series series;
     private final Supplier<ArchiveDraft> newDraft;
-    private final boolean needsOwnFinal;
+    private final boolean isOfReader;
     private ArchiveDraft draft;
 
     DerivedArchiveWriter(
-            FinalAnswerStore finals, Archive.Series series, boolean needsOwnFinal, Supplier<ArchiveDraft> newDraft) {
-        this.needsOwnFinal = needsOwnFinal;
+            FinalAnswerStore finals, Archive.Series series, boolean isOfReader, Supplier<ArchiveDraft> newDraft) {
+        this.isOfReader = isOfReader;
         this.finals = finals;
         this.series = series;
         this.newDraft = newDraft;
@@ -36,7 +36,11 @@ public final class DerivedArchiveWriter {
      */
     public void add(Answer answer, Supplier<Iterator<List<@Nullable Object[]>>> rows) {
         byte[] heading = FinalStorageFormat.beginHeading(
-                        answer.rows().count(), 0, DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
+                        answer.rows().count(),
+                        0,
+                        isOfReader
+                                ? ReaderArchiveHeadings.entriesOf(answer)
+                                : DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
                 .toArray();
         if (!draft.offer(answer.window(), heading, rows.get())) {
             flush();
@@ -46,7 +50,7 @@ public final class DerivedArchiveWriter {
         }
     }
 
-    /** It stores nothing if one of the plan's own finals has been deleted meanwhile, or another thread was quicker. */
+    /** It stores nothing if one of the finals has been deleted meanwhile, or another thread was quicker. */
     public void flush() {
         ArchiveDraft full = draft;
         draft = newDraft.get();
@@ -64,7 +68,7 @@ public final class DerivedArchiveWriter {
     }
 
     private boolean isDue(Span window) {
-        return (!needsOwnFinal || finals.has(series.plan(), window))
+        return (isOfReader ? finals.derived().readers().has(series.plan(), window) : finals.has(series.plan(), window))
                 && finals.archives().with(series, window).isEmpty();
     }
 }

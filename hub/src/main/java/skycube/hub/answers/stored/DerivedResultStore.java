@@ -33,6 +33,7 @@ public final class DerivedResultStore implements ResultStore {
 
     private final Store store;
     private final FinalAnswerStore finals;
+    private final ReaderFinalStore readers;
     private volatile ObjLongConsumer<Span> listener = (_, _) -> {};
 
     private volatile LongConsumer archiveListener = _ -> {};
@@ -40,6 +41,7 @@ public final class DerivedResultStore implements ResultStore {
     DerivedResultStore(Store store, FinalAnswerStore finals) {
         this.store = store;
         this.finals = finals;
+        readers = new ReaderFinalStore(store, finals, this);
     }
 
     /** The hub's thread tells the listener the window and the plan's fingerprint of each final answer that it has made or copied. */
@@ -78,55 +80,80 @@ public final class DerivedResultStore implements ResultStore {
 
     @Override
     public void put(Address address, List<byte[]> blocks) {
+        changesOf(address, blocks).forEach(change -> finals.put(address.window(), List.of(change)));
+    }
+
+    public ReaderFinalStore readers() {
+        return readers;
+    }
+
+    boolean has(Address address) {
+        return store.get(keyOf(address, 0)) != null;
+    }
+
+    static List<Store.Change> changesOf(Address address, List<byte[]> blocks) {
+        var changes = new ArrayList<Store.Change>();
         for (int block = 1; block < blocks.size(); block++) {
-            putBlock(address, block, blocks.get(block));
+            changes.add(new Store.Put(keyOf(address, block), blocks.get(block)));
         }
-        putBlock(
-                address,
-                0,
+        changes.add(new Store.Put(
+                keyOf(address, 0),
                 new ByteWriter()
                         .varint(blocks.size() - 1L)
                         .bytes(blocks.getFirst())
-                        .toArray());
+                        .toArray()));
+        return changes;
     }
 
-    /** Stores a final that has no part of its own, with what it covers. That is its first block, and has its sites, and the names of those written off. */
-    public void putWhole(Address address, Answer answer, List<byte[]> rows) {
+    /** The blocks of a final that has no part of its own. The first has what it covers: its sites, and the names of those written off. */
+    public static List<byte[]> blocksOfWhole(Answer answer, List<byte[]> rows) {
         ByteWriter heading = new ByteWriter()
                 .bytes(FinalStorageFormat.summaryOf(DrainedSiteEntries.addTo(answer.sites(), answer.drained())));
-        put(
-                address,
-                Stream.concat(
-                                Stream.of(heading.list(answer.writtenOff(), heading::text)
-                                        .toArray()),
-                                rows.stream())
-                        .toList());
+        return Stream.concat(
+                        Stream.of(
+                                heading.list(answer.writtenOff(), heading::text).toArray()),
+                        rows.stream())
+                .toList();
     }
 
-    /** What {@link #putWhole} has stored. */
-    public Optional<Answer> getWhole(
-            Address address, Span window, String revision, List<String> columns, Function<List<byte[]>, Rows> rows) {
-        return get(address).map(blocks -> {
-            var in = new ByteReader(blocks.getFirst());
-            List<Answer.Coverage> sites =
-                    FinalStorageFormat.Heading.read(in.bytes()).sites();
-            return new Answer(
-                    window,
-                    revision,
-                    true,
-                    true,
-                    DrainedSiteEntries.coveredIn(sites),
-                    List.of(),
-                    in.list(in::text),
-                    columns,
-                    rows.apply(blocks.subList(1, blocks.size())),
-                    null,
-                    List.of(),
-                    List.of(),
-                    Map.of(),
-                    List.of(),
-                    DrainedSiteEntries.drainedIn(sites));
-        });
+    /** The final that has those {@link #blocksOfWhole}. */
+    public static Answer wholeOf(
+            List<byte[]> blocks,
+            Span window,
+            String revision,
+            List<String> columns,
+            Function<List<byte[]>, Rows> rows) {
+        var in = new ByteReader(blocks.getFirst());
+        List<Answer.Coverage> sites =
+                FinalStorageFormat.Heading.read(in.bytes()).sites();
+        return finalOf(
+                window, revision, sites, in.list(in::text), columns, rows.apply(blocks.subList(1, blocks.size())));
+    }
+
+    /** @param entries see {@link DrainedSiteEntries} */
+    static Answer finalOf(
+            Span window,
+            String revision,
+            List<Answer.Coverage> entries,
+            List<String> writtenOff,
+            List<String> columns,
+            Rows rows) {
+        return new Answer(
+                window,
+                revision,
+                true,
+                true,
+                DrainedSiteEntries.coveredIn(entries),
+                List.of(),
+                writtenOff,
+                columns,
+                rows,
+                null,
+                List.of(),
+                List.of(),
+                Map.of(),
+                List.of(),
+                DrainedSiteEntries.drainedIn(entries));
     }
 
     /** Keeps all that the address's plan has of its hour until that time. */
@@ -136,14 +163,18 @@ public final class DerivedResultStore implements ResultStore {
 
     /** All blocks beside that answer, for the other hub: for each, the end of its key and its bytes. It is empty if there are none, or too many. */
     public byte[] export(long plan, Span window) {
+        return export(plan, window, MAX_COPIED_BYTES);
+    }
+
+    byte[] export(long plan, Span window, int maxBytes) {
         var out = new ByteWriter();
         byte[] prefix = FinalKeys.part(plan, window, FinalKeys.DERIVED);
         store.scan(prefix, (key, block) -> {
-            if (out.size() <= MAX_COPIED_BYTES) {
+            if (out.size() <= maxBytes) {
                 out.bytes(Arrays.copyOfRange(key, prefix.length, key.length)).bytes(block);
             }
         });
-        return out.size() <= MAX_COPIED_BYTES ? out.toArray() : new byte[0];
+        return out.size() <= maxBytes ? out.toArray() : new byte[0];
     }
 
     /** Stores the other hub's {@link #export} in one write. This hub must lack that answer, and so cannot have shown a result of it. */
@@ -163,10 +194,6 @@ public final class DerivedResultStore implements ResultStore {
 
     public void announce(long plan, Span window) {
         listener.accept(window, plan);
-    }
-
-    private void putBlock(Address address, int block, byte[] bytes) {
-        finals.put(address.window(), List.of(new Store.Put(keyOf(address, block), bytes)));
     }
 
     private static byte[] keyOf(Address address, int block) {

@@ -5,7 +5,6 @@ import static skycube.hub.answers.stored.FinalKeys.hourOf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
@@ -233,22 +232,13 @@ public final class FinalAnswerStore {
                 .filter(name ->
                         heading.sites().stream().noneMatch(site -> site.site().equals(name)))
                 .toList();
-        return new Answer(
+        return DerivedResultStore.finalOf(
                 window,
                 AnswerProvenance.ofFinal(window).text(),
-                true,
-                true,
-                DrainedSiteEntries.coveredIn(heading.sites()),
-                List.of(),
+                heading.sites(),
                 leftOut,
                 plan.outputs(),
-                new StoredRows(plan, window, heading),
-                null,
-                List.of(),
-                List.of(),
-                Map.of(),
-                List.of(),
-                DrainedSiteEntries.drainedIn(heading.sites()));
+                new StoredRows(plan, window, heading));
     }
 
     /** No stored answer has a window that ends at that time or later, and before the time returned. */

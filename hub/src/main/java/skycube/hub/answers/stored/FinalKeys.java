@@ -23,6 +23,8 @@ import skycube.hub.model.StoreTable;
  * 0 'S' digest              one of the {@link SiteLists}
  * </pre>
  *
+ * <p>A query over answers has a fingerprint of its own in the place of a plan's: see {@link ReaderFinalStore}.
+ *
  * <p>A window's start begins with the byte 0, which keeps its keys apart from those with a letter.
  */
 final class FinalKeys {

@@ -27,6 +27,7 @@ import skycube.sql.Plan;
 /**
  * One query's stored finals, for a reader of many windows. The hub's thread makes it, and any thread may then read without the hub.
  *
+ * @param plan it is empty for a query over answers, which has a fingerprint of its own
  * @param isDerived whether they are those of the SQL above the plan. Only the archived ones are found then, and their answers are good for all but their rows
  * @param shownAfter only the hub can say whether the query shows a window that ends by this time
  * @param hold keeps a window's final for as long as the query may show it
@@ -34,18 +35,31 @@ import skycube.sql.Plan;
  */
 public record StoredHistory(
         FinalAnswerStore finals,
-        Plan plan,
+        long fingerprint,
+        Optional<Plan> plan,
         long query,
         boolean isDerived,
         long shownAfter,
         Consumer<Span> hold,
         Function<Span, List<String>> writtenOff) {
 
+    public StoredHistory(
+            FinalAnswerStore finals,
+            Plan plan,
+            long query,
+            boolean isDerived,
+            long shownAfter,
+            Consumer<Span> hold,
+            Function<Span, List<String>> writtenOff) {
+        this(finals, plan.fingerprint(), Optional.of(plan), query, isDerived, shownAfter, hold, writtenOff);
+    }
+
     /** The finals of the outer SQL over those parts. */
     public static StoredHistory derivedFrom(List<StoredHistory> parts) {
         StoredHistory first = parts.getFirst();
         return new StoredHistory(
                 first.finals,
+                first.fingerprint,
                 first.plan,
                 first.query,
                 true,
@@ -57,19 +71,24 @@ public record StoredHistory(
                         .toList());
     }
 
-    /** The finals of a query over answers that rests on this plan. They are archived beside the plan's own. */
-    public StoredHistory ofReader(long reader, long expiredBy) {
-        return new StoredHistory(finals, plan, reader, true, Math.max(shownAfter, expiredBy), _ -> {}, writtenOff);
+    /** The finals of a query over answers. */
+    public static StoredHistory ofReader(FinalAnswerStore finals, long fingerprint, long reader, long expiredBy) {
+        return new StoredHistory(
+                finals, fingerprint, Optional.empty(), reader, true, expiredBy, _ -> {}, _ -> List.of());
+    }
+
+    /** The plan's own final of that window, also if it has expired and is only held for a query over these answers. */
+    public Optional<Answer> held(Span window) {
+        return single(window, KeyFilter.ALL).map(StoredWindows::sum);
     }
 
     public boolean writesArchives() {
         return finals.writesArchives();
     }
 
-    /** @param keys the places of the group columns among the outputs
-     * @param hasPlansWindows false for a query over answers, whose windows need not be the plan's */
-    public DerivedArchiveWriter writer(long hour, int outputs, List<Integer> keys, boolean hasPlansWindows) {
-        return new DerivedArchiveWriter(finals, seriesOf(hour), hasPlansWindows, () -> finals.newDraft(outputs, keys));
+    /** @param keys the places of the group columns among the outputs */
+    public DerivedArchiveWriter writer(long hour, int outputs, List<Integer> keys) {
+        return new DerivedArchiveWriter(finals, seriesOf(hour), plan.isEmpty(), () -> finals.newDraft(outputs, keys));
     }
 
     /**
@@ -105,7 +124,7 @@ public record StoredHistory(
     }
 
     private Archive.Series seriesOf(long hour) {
-        return new Archive.Series(hour, plan.fingerprint(), isDerived ? OptionalLong.of(query) : OptionalLong.empty());
+        return new Archive.Series(hour, fingerprint, isDerived ? OptionalLong.of(query) : OptionalLong.empty());
     }
 
     private static int placeOf(Span window, List<Archive> archives) {
@@ -117,8 +136,8 @@ public record StoredHistory(
     }
 
     private Optional<StoredWindows> single(Span window, KeyFilter filter) {
-        return Optional.ofNullable(isDerived ? null : finals.part(plan.fingerprint(), window, FinalKeys.HEADING))
-                .filter(_ -> !finals.isGivenUp(plan.fingerprint(), window, query))
+        return Optional.ofNullable(isDerived ? null : finals.part(fingerprint, window, FinalKeys.HEADING))
+                .filter(_ -> !finals.isGivenUp(fingerprint, window, query))
                 .map(heading -> new Single(window, Heading.read(heading, _ -> List.of()), filter));
     }
 
@@ -160,7 +179,8 @@ public record StoredHistory(
 
         @Override
         public Answer answerOf(Span wanted) {
-            return finals.get(plan, wanted, writtenOff.apply(wanted)).orElseThrow(ExpiredFinalException::new);
+            return finals.get(plan.orElseThrow(), wanted, writtenOff.apply(wanted))
+                    .orElseThrow(ExpiredFinalException::new);
         }
 
         @Override
@@ -172,7 +192,7 @@ public record StoredHistory(
         public Function<Span, Iterator<@Nullable Object[]>> rows() {
             return _ -> new FlatIterator<>(
                     IntStream.rangeClosed(1, heading.parts()).iterator(),
-                    part -> finals.valuesOf(plan, window, heading, part).stream()
+                    part -> finals.valuesOf(plan.orElseThrow(), window, heading, part).stream()
                             .filter(row -> filter.passes(column -> row[column]))
                             .toList()
                             .iterator());
@@ -234,13 +254,18 @@ public record StoredHistory(
                     ? finals.expand(archive, archive.summary())
                     : FinalStorageFormat.summaryOf(windows.stream()
                             .map(this::answerOf)
-                            .map(answer -> DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
+                            .map(answer -> plan.isEmpty()
+                                    ? ReaderArchiveHeadings.entriesOf(answer)
+                                    : DrainedSiteEntries.addTo(answer.sites(), answer.drained()))
                             .reduce(List.of(), Answer.Coverage::sum));
+            if (!(plan.orElse(null) instanceof Plan own)) {
+                return ReaderArchiveHeadings.answerOf(windows.getFirst(), heading);
+            }
             List<String> leftOut = windows.stream()
                     .flatMap(window -> writtenOff.apply(window).stream())
                     .distinct()
                     .toList();
-            Answer sum = finals.answerOf(plan, windows.getFirst(), heading, leftOut, sites -> sites);
+            Answer sum = finals.answerOf(own, windows.getFirst(), heading, leftOut, sites -> sites);
             // A site that some windows cover is named if another lacks it, as when they are read one by one.
             return sum.writtenOff().equals(leftOut)
                     ? sum
@@ -253,12 +278,9 @@ public record StoredHistory(
         @Override
         public Answer answerOf(Span window) {
             Archive listed = finals.archives().with(archive.series(), window).orElseThrow(ExpiredFinalException::new);
-            return finals.answerOf(
-                    plan,
-                    window,
-                    finals.expand(listed, listed.headingOf(window)),
-                    writtenOff.apply(window),
-                    sites -> sites);
+            byte[] heading = finals.expand(listed, listed.headingOf(window));
+            return plan.map(own -> finals.answerOf(own, window, heading, writtenOff.apply(window), sites -> sites))
+                    .orElseGet(() -> ReaderArchiveHeadings.answerOf(window, heading));
         }
 
         @Override

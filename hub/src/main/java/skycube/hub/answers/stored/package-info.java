@@ -9,6 +9,9 @@
  * form, and {@code FinalAnswerStore} gives the same bytes from both. An emptied hub copies whole archives ({@code
  * ArchiveCopier}).
  *
+ * <p>The finals of a query over answers lie under its own fingerprint ({@code ReaderFinalStore}). {@code
+ * ReaderProgressStore} knows how far they are made, and so which of the sources' finals must stay.
+ *
  * <p>For {@code answers.NAME}, {@code AnswersScan} picks the blocks whose ranges of keys the WHERE allows, without the
  * hub's thread. DuckDB's child opens no file: it asks its parent for blocks while it scans ({@code BlockTable}), and
  * gets only those of its session. journal/decisions/history-store.md compares this with Parquet files.
