@@ -18,6 +18,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import skycube.hub.answers.stored.FinalAnswerStore;
@@ -193,7 +194,7 @@ class ExpiredSourcesTest {
         }
         BOTH.forEach(life::client);
         life.hubs.run(20);
-        life.hubs.call(EAST, (hub, now) -> hub.confirmFormat(11, now));
+        life.hubs.call(EAST, (hub, now) -> hub.confirmFormat(11, Optional.empty(), now));
         life.put(keptForADay(query("copy", copyOf("usage"))));
         life.leapTo(6 * HOUR);
         life.leapTo(7 * HOUR);
