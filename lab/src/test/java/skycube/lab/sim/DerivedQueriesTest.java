@@ -223,6 +223,21 @@ class DerivedQueriesTest {
 
     @Test
     @Slow
+    void aStreamThatOutlivesADefinitionGetsTheNextOnesFirstWindowAtOnce() throws Exception {
+        put("health", HEALTH);
+        client(EAST).register(everyFiveSeconds("total", TOTAL), false);
+        List<Answer> followed = client(EAST).follow("total");
+        hubs.runUntil(63);
+        client(EAST).register(everyFiveSeconds("total", TOTAL + " WHERE hits > 0"), true);
+        hubs.runUntil(67);
+
+        assertThat(hubs.hub(EAST).definition("total").orElseThrow().windows().first())
+                .isEqualTo(at(65));
+        assertThat(followed).anyMatch(answer -> answer.window().start() == at(65));
+    }
+
+    @Test
+    @Slow
     void aFinalOutlivesTheWindowsThatItReadAlsoAtAnEmptiedHubAndOneThatWasAskedForTooLateIsMarked() throws Exception {
         hubs.keepFinalsFor(Duration.ofHours(4));
         client(EAST).makingFinals();

@@ -3,6 +3,7 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.HoursOfQueries.BOTH;
+import static skycube.lab.sim.HoursOfQueries.DAY;
 import static skycube.lab.sim.HoursOfQueries.HOUR;
 import static skycube.lab.sim.HoursOfQueries.WINDOW;
 import static skycube.lab.sim.HoursOfQueries.assertExpired;
@@ -23,6 +24,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.model.Answer;
+import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
 import skycube.lab.sim.world.TestHooks;
@@ -161,6 +163,23 @@ class ExpiredSourcesTest {
 
     @Test
     @Slow
+    void aReadersWindowsFromBeforeItsSourcesFirstAreMadeTooAndOutliveThatSource() throws Exception {
+        life.put(query("hourly", USAGE, HOUR, HOUR));
+        life.put(query("usage", USAGE));
+        life.put(query("copy", copyOf("hourly")));
+        life.leapTo(HOUR + 1);
+        life.put(query("copy", copyOf("usage")));
+        life.leapTo(2 * HOUR + 1);
+        DeletionResult deletion = life.hubs.call(EAST, (hub, now) -> hub.delete("hourly", OptionalLong.empty(), now));
+
+        assertThat(deletion).isEqualTo(DeletionResult.DELETED);
+        assertThat(totalOf(askUntil(HOUR, "SELECT sum(n) FROM answers.copy")))
+                .isPositive()
+                .isEqualTo(life.saved(span(0, HOUR)));
+    }
+
+    @Test
+    @Slow
     void finalsThatTheLastReleaseStoredBesideTheirSourceOutliveIt() throws Exception {
         life = new HoursOfQueries(new UnconfirmedRelease(10));
         life.put(query("usage", USAGE));
@@ -211,10 +230,17 @@ class ExpiredSourcesTest {
     void aQuestionStopsWorkingOutAReadersWindowsOnceItsClientHasGone() throws Exception {
         life.put(query("usage", USAGE));
         life.put(new QueryRequest(
-                "old", copyOf("usage"), 5_000, 5_000, 5_000, false, OptionalLong.of(minute(-HOUR)), "test"));
-        SimulatedSqlClient client = life.client(EAST);
+                "old",
+                copyOf("usage"),
+                60_000L * WINDOW,
+                60_000L * WINDOW,
+                5_000,
+                false,
+                OptionalLong.of(minute(-500 * DAY)),
+                "test"));
+        var client = new SimulatedSqlClient(life.hubs.world(), EAST);
         long before = client.calls();
-        var question = new OneTimeQuestion("SELECT sum(n) FROM answers.old", span(-HOUR, 0), 5_000);
+        var question = new OneTimeQuestion("SELECT sum(n) FROM answers.old", span(-500 * DAY, -490 * DAY), 5_000);
 
         assertThatThrownBy(() -> client.askOnce(question, () -> client.calls() > before + 50))
                 .hasMessageContaining("client has gone");

@@ -257,7 +257,7 @@ public final class FinalsRecovery {
     private boolean knowsWhatItLacks(Collection<LiveQueryState> queries, Now now) {
         return !isKnownToLack
                 || (links.hasAllQueries(now)
-                        && !readers.hasAnythingToCopy()
+                        && !readers.mayLackLostFinals()
                         && queries.stream().noneMatch(this::keepsOlderWindows));
     }
 

@@ -80,13 +80,23 @@ final class ReaderFinalsCopier {
         this.links = links;
     }
 
-    boolean hasAnythingToCopy() {
-        return readers.isOn() && !readers.readers().isEmpty();
+    /** Whether this hub has yet to make or copy a final that may have been on a disk which it has lost. */
+    boolean mayLackLostFinals() {
+        long lostAt = links.membership().diskLosses().atThisHub();
+        return readers.isOn()
+                && readers.readers().stream()
+                        .anyMatch(reader -> readers.storedBefore(reader.definition())
+                                < Math.min(
+                                        reader.until(),
+                                        reader.definition()
+                                                .windows()
+                                                .endingAfter(lostAt)
+                                                .first()));
     }
 
     /** Whether it has copied what the other hub had when that session began. */
     boolean hasCaughtUpOn(Session session) {
-        return !hasAnythingToCopy() || (hasCaughtUp && begunOn == session);
+        return !readers.isOn() || readers.readers().isEmpty() || (hasCaughtUp && begunOn == session);
     }
 
     void onPart(FinalPart piece, Now now) {

@@ -8,6 +8,7 @@ import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QueryTimeline;
 import skycube.hub.model.ReaderBacklog;
 import skycube.hub.model.Retention;
 
@@ -21,7 +22,7 @@ public record ReaderBacklogFinder(ReaderProgressStore readers, SharedPlans plans
                 .map(reader -> {
                     long ready = plans.neededFrom(reader.definition(), readers.histories(), retention.time());
                     long wanted = ReaderProgressStore.neededWindows(reader, retention, holds)
-                            .endingAfter(oldestSourceEnd(reader, retention) - 1)
+                            .endingAfter(oldestWantedEnd(reader, retention) - 1)
                             .first();
                     return new ReaderBacklog(
                             reader, readers.madeBefore(reader.definition()), wanted, Math.min(ready, reader.until()));
@@ -29,24 +30,29 @@ public record ReaderBacklogFinder(ReaderProgressStore readers, SharedPlans plans
                 .toList();
     }
 
-    /** The end of the oldest window that a source had when this disk first had the reader. From then on the reader has held it. */
-    private long oldestSourceEnd(DefinitionPeriod reader, Retention now) {
+    /** The reader's windows that end before this are left to those who read them. It has held its sources since this disk first had it. */
+    private long oldestWantedEnd(DefinitionPeriod reader, Retention now) {
         long since = Math.max(
                 reader.definition().createdAt(),
                 Math.min(now.time(), links.membership().diskLosses().atThisHub()));
         var then = new Retention(now.fleetMillis(), 0, since);
         return reader.definition().sources().stream()
                 .map(readers.histories()::of)
-                .map(QueryHistory::periods)
-                .flatMap(List::stream)
-                .mapToLong(source -> {
-                    WindowSeries kept = then.keptWindows(source);
-                    long earliest = since - then.keptMillis(source) - WindowExpiry.earlyMillisOf(kept);
-                    return kept.first() < source.until()
-                            ? Math.max(kept.first() + kept.length(), earliest)
-                            : Long.MAX_VALUE;
-                })
-                .min()
-                .orElse(0);
+                .mapToLong(source -> oldestEndFor(reader, source, then))
+                .reduce(since, Math::min);
+    }
+
+    /** The end of the oldest window that the source had then. If none had expired, some earlier windows can be made too. */
+    private static long oldestEndFor(DefinitionPeriod reader, QueryHistory source, Retention then) {
+        if (!(QueryTimeline.of(source, then).oldestKept().orElse(null) instanceof QueryTimeline.Stretch oldest)) {
+            return 0;
+        }
+        WindowSeries kept = oldest.windows();
+        long early = oldest.from() > source.from()
+                ? 0
+                : WindowExpiry.earlyMillisOf(reader.definition().windows());
+        return Math.max(
+                kept.first() + kept.length() - early,
+                then.time() - then.keptMillis(oldest.period()) - WindowExpiry.earlyMillisOf(kept));
     }
 }
