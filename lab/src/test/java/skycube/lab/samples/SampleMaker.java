@@ -106,6 +106,7 @@ class SampleMaker {
                         "SELECT path, percentile_disc(0.75) WITHIN GROUP (ORDER BY latency_us) AS p FROM requests GROUP BY path",
                 "shared", "SELECT domain, status, count(*) AS n FROM requests GROUP BY domain, status",
                 "sums", "SELECT domain, sum(n) AS n FROM answers.history WHERE window_end = now() GROUP BY domain"));
+        queries.put("totals", "SELECT sum(n) AS n FROM answers.sums WHERE window_end = now()");
         IntStream.range(0, BUNDLED)
                 .forEach(number -> queries.put(
                         "member" + number,
@@ -186,7 +187,7 @@ class SampleMaker {
         var meanwhile = new ArrayList<Exchange>();
         var afterwards = new ArrayList<Exchange.Recorded>();
         for (String hub : clients.hubNames()) {
-            for (String name : List.of("history", "member1", "sums")) {
+            for (String name : List.of("history", "member1", "sums", "totals")) {
                 meanwhile.add(
                         Exchange.get(hub, window(hub, name, start).path(), "final", "missing", "drained", "rows"));
             }

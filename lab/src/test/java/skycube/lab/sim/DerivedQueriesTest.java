@@ -81,6 +81,24 @@ class DerivedQueriesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, VALUE", "11, TOTAL"})
+    @Slow
+    void aReadersSumIsStoredAsATotalOnlyOnceNoHubCanBeRolledBack(int format, String role) throws Exception {
+        hubs = new TwoHubs(new UnconfirmedRelease(format));
+        put("health", HEALTH);
+        put("sums", SUMS);
+        put("total", "SELECT sum(n) AS n FROM answers.sums");
+
+        assertThat(hubs.hub(EAST)
+                        .definition("total")
+                        .orElseThrow()
+                        .cut()
+                        .orElseThrow()
+                        .description())
+                .contains("{\"name\":\"n\",\"type\":\"HUGEINT\",\"role\":\"" + role);
+    }
+
     @Test
     @Slow
     void aRuleCannotReadAQueryOnDemandEvenThroughAnother() throws Exception {

@@ -1,6 +1,7 @@
 package skycube.outer.cut;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import skycube.duckdb.TypedColumn;
 
@@ -34,6 +35,11 @@ public record DerivedCut(String now, List<Source> sources, RowLocations location
             String bands,
             long seenMillis,
             Anchor anchor) {
+        /** Release 0.4.0 stored no {@code summedOutputs}. */
+        public Source {
+            summedOutputs = Objects.requireNonNullElse(summedOutputs, List.of());
+        }
+
         /** Merged sums may outgrow their column's type. */
         public List<TypedColumn> columnsOfRows() {
             return IntStream.range(0, columns.size())

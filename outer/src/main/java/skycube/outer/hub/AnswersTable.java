@@ -28,6 +28,7 @@ import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.SourceTable;
 import skycube.outer.cut.TableCatalog;
 import skycube.sql.SqlException;
+import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
 
 /** A standing query's answers as the table {@code answers.NAME}, for one question. It reads only what the hub has. */
@@ -192,7 +193,9 @@ public final class AnswersTable implements WindowTable {
         DefinitionPeriod period = periods.getLast();
         QueryDefinition query = period.definition();
         CompiledQuery compiled = standing.compile(query);
-        List<SourceColumn> own = compiled.asSource();
+        List<SourceColumn> own = hub.ask((it, _) -> Feature.TOTALS_OF_READERS.isOnIn(it.fleet()))
+                ? compiled.asSource()
+                : AnswersLayout.asSource(compiled.cut(), compiled.plans(), Optional.empty());
         Retention retention = hub.ask(Hub::retention);
         long kept = retention.keptMillis(period);
         long seen = kept
