@@ -43,6 +43,13 @@ class RuleTraitsTest {
         true  | max(ts) < now() - INTERVAL 10 SECOND
         true  | len(list(DISTINCT path ORDER BY path)) < 200
         true  | NOT bool_or(status = 200)
+        true  | countif(path = '/a' AND status < 500) / greatest(countif(path = '/a'), 1) < 0.9
+        true  | count(*) FILTER (path = '/a' AND status < 500) < 0.9 * greatest(count(*) FILTER (path = '/a'), 1)
+        true  | round(coalesce(countif(path = '/a' AND status < 500) / nullif(countif(path = '/a'), 0), 0), 2) < 0.9
+        true  | count(*) >= 50 AND NOT (countif(path = '/a' AND status < 500) / (countif(path = '/a') + 1) >= 0.9)
+        false | countif(path = '/a' AND status < 500) / countif(path = '/a') < 0.9
+        false | countif(path = '/a' AND status < 500) / greatest(countif(path = '/a'), 1) < 0.9 AND countif(path = '/a') >= 50
+        false | countif(path = '/a' AND status >= 500) / greatest(countif(path = '/a'), 1) > 0.1
         false | countif(status < 500) / greatest(count(*), 1) < 0.9
         false | countif(status < 500) < 0.9 * greatest(count(*), 1)
         false | coalesce(countif(status < 500) / nullif(count(*), 0), 0) < 0.9

@@ -149,6 +149,10 @@ public final class Growth {
         return branches.stream().allMatch(branch -> branch.constant != null);
     }
 
+    public boolean isZeroOrNull() {
+        return verdictOn(Comparison.UNEQUAL, of(0)) == EmptyVerdict.FALSE;
+    }
+
     public boolean readsExtreme() {
         return branches.stream().anyMatch(branch -> branch.drift.readsExtreme());
     }
@@ -238,12 +242,24 @@ public final class Growth {
     /** It passes over a null, so it may rise with the first record of any extreme, also of a minimum. */
     public Growth greatest(Growth other) {
         Growth both = either(other);
-        return both.readsExtreme() ? both.maximum() : both;
+        return both.readsExtreme()
+                ? both.maximum()
+                : isConstant() && other.isConstant() ? combinedConstant(other, Math::max) : both;
     }
 
     public Growth least(Growth other) {
         Growth both = either(other);
-        return both.readsExtreme() ? both.minimum() : both;
+        return both.readsExtreme()
+                ? both.minimum()
+                : isConstant() && other.isConstant() ? combinedConstant(other, Math::min) : both;
+    }
+
+    private boolean isConstant() {
+        return branches.size() == 1 && isOfConstants() && isSteady();
+    }
+
+    private Growth combinedConstant(Growth other, DoubleBinaryOperator operator) {
+        return combined(other, operator, (_, _) -> Stream.empty(), (_, _) -> ExtremeDrift.NONE);
     }
 
     public Growth absolute() {
@@ -287,6 +303,18 @@ public final class Growth {
      */
     public Growth asCountOfValues() {
         return withTerms(term -> new Term(term.degree, term.isPositive, term.degree + LAG_OF_GROUPS));
+    }
+
+    /** For the greatest of some windows' totals. It stands still while an open window is behind another, and else that one alone moves it. */
+    public Growth atAnyPace() {
+        return anyOf(Stream.of(withDegrees(degree -> 0), withDegreesTimes(2)).flatMap(pace -> pace.branches.stream()));
+    }
+
+    /** Whether it is a sum of totals and steady values, each with a steady factor. */
+    public boolean isLinear() {
+        return branches.stream()
+                .flatMap(branch -> branch.terms.stream())
+                .allMatch(term -> term.degree == 0 || (LINEAR - 1 <= term.degree && term.degree < LINEAR * 3 / 2));
     }
 
     /** A typical value of all rows. A row's own outgrows it, as it does their sum. */
@@ -334,6 +362,24 @@ public final class Growth {
                 excess.stream().anyMatch(branch -> mayEnd(branch, comparison)),
                 excess.stream().anyMatch(branch -> mayEnd(branch, comparison.negated())),
                 readsExtreme() || other.readsExtreme());
+    }
+
+    /** How the comparison comes out, if both sides are null or known. */
+    public EmptyVerdict verdictOn(String operator, boolean isNegated, Growth other) {
+        return verdictOn(isNegated ? Comparison.of(operator).negated() : Comparison.of(operator), other);
+    }
+
+    EmptyVerdict verdictOn(Comparison comparison, Growth other) {
+        Growth excess = minus(other);
+        if (!excess.isOfConstants() || excess.readsExtreme()) {
+            return EmptyVerdict.OPEN;
+        }
+        long holding = excess.branches.stream()
+                .filter(branch -> mayHold(branch, comparison))
+                .count();
+        return holding == 0
+                ? EmptyVerdict.FALSE
+                : holding == excess.branches.size() ? EmptyVerdict.TRUE : EmptyVerdict.OPEN;
     }
 
     /** Whether a sort by this value can put a row first for want of records: its own, or one that gives another row a new extreme. */

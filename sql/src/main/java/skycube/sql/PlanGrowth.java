@@ -1,18 +1,57 @@
 package skycube.sql;
 
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import skycube.cube.Filter;
 import skycube.cube.Fold;
+import skycube.cube.View;
 
 /** Translates a plan's terms and conditions into their {@link Growth}. */
 final class PlanGrowth {
-    private PlanGrowth() {}
+    private static final PlanGrowth USUAL = new PlanGrowth(_ -> false);
+
+    /** Says which slots are taken to have no records. */
+    private final IntPredicate isEmpty;
+
+    private PlanGrowth(IntPredicate isEmpty) {
+        this.isEmpty = isEmpty;
+    }
 
     static boolean hasUpperLimit(CompiledPlan plan) {
-        return of(plan.having()).mayEnd()
+        return USUAL.of(plan.having()).mayEnd()
+                || isTrueOfAnEmptyFilter(plan)
                 || (plan.limit().isPresent()
                         && plan.orderBy().stream()
                                 .filter(sort -> isOfRecords(sort) || isByNumericKey(sort))
                                 .limit(1)
-                                .anyMatch(sort -> isByNumericKey(sort) || putsLeastFirst(sort)));
+                                .anyMatch(sort -> isByNumericKey(sort) || USUAL.putsLeastFirst(sort)));
+    }
+
+    private static boolean isTrueOfAnEmptyFilter(CompiledPlan plan) {
+        List<List<Filter>> filters = plan.view().measures().stream()
+                .map(View.Measure::filter)
+                .map(filter -> filter.equals(Filter.all()) ? List.<Filter>of() : FilterNormalizer.conjuncts(filter))
+                .toList();
+        return filters.stream()
+                .filter(terms -> !terms.isEmpty())
+                .distinct()
+                .map(terms -> new PlanGrowth(
+                        slot -> slot < filters.size() && filters.get(slot).containsAll(terms)))
+                .anyMatch(growth -> growth.verdictOn(plan.having()) == EmptyVerdict.TRUE);
+    }
+
+    private EmptyVerdict verdictOn(HavingCondition condition) {
+        return switch (condition) {
+            case HavingCondition.Junction(boolean all, var terms) ->
+                terms.stream()
+                        .map(this::verdictOn)
+                        .reduce(all ? EmptyVerdict::and : EmptyVerdict::or)
+                        .orElse(EmptyVerdict.OPEN);
+            case HavingCondition.Compare(Comparison comparison, NumericTerm left, NumericTerm right) ->
+                of(left).verdictOn(comparison, of(right)).beside(USUAL.of(left).verdictOn(comparison, USUAL.of(right)));
+            case HavingCondition.OnKey _ -> EmptyVerdict.OPEN;
+        };
     }
 
     /** Many rows can share a key, so the first sort that is by no key decides among them. */
@@ -28,22 +67,25 @@ final class PlanGrowth {
                         && key.isNumber());
     }
 
-    private static boolean putsLeastFirst(UncertainGroupOrder.Sort sort) {
+    private boolean putsLeastFirst(UncertainGroupOrder.Sort sort) {
         return sort.value() instanceof TypedNumber number && of(number.term()).putsLeastFirst(sort.descending());
     }
 
-    private static Growth.Condition of(HavingCondition condition) {
+    private Growth.Condition of(HavingCondition condition) {
         return switch (condition) {
             case HavingCondition.Junction junction ->
-                junction.terms().stream().map(PlanGrowth::of).reduce(Growth.Condition.STEADY, Growth.Condition::joined);
+                junction.terms().stream().map(this::of).reduce(Growth.Condition.STEADY, Growth.Condition::joined);
             case HavingCondition.Compare(Comparison comparison, NumericTerm left, NumericTerm right) ->
                 of(left).compared(comparison, of(right));
             case HavingCondition.OnKey _ -> Growth.Condition.STEADY;
         };
     }
 
-    private static Growth of(NumericTerm term) {
+    private Growth of(NumericTerm term) {
         return switch (term) {
+            case AggregateTerm.Sum sum when isEmpty.test(sum.slot()) -> Growth.NULL;
+            case AggregateTerm.Count count when isEmpty.test(count.slot()) -> Growth.of(0);
+            case AggregateTerm.ValueCount count when isEmpty.test(count.slot()) -> Growth.of(0);
             case AggregateTerm.Count _, AggregateTerm.ValueCount _, AggregateTerm.Sum _ -> Growth.TOTAL;
             case AggregateTerm.Extreme extreme ->
                 extreme.fold() == Fold.MIN
@@ -56,8 +98,8 @@ final class PlanGrowth {
             case ConditionalTerm.Null _ -> Growth.NULL;
             case NumericTerm.Floating(NumericTerm whole, double divisor) ->
                 of(whole).over(Growth.of(divisor));
-            // Rounding may change a number's scale, so only its sign is still known.
-            case Rounded rounded -> of(rounded.operand()).times(Growth.STEADY);
+
+            case Rounded rounded -> rounded(of(rounded.operand()));
             case NumericTerm.Quotient quotient -> of(quotient.dividend()).over(of(quotient.divisor()));
             case IntegerDivision(NumericTerm dividend, NumericTerm divisor) ->
                 of(dividend).over(of(divisor));
@@ -81,13 +123,24 @@ final class PlanGrowth {
         };
     }
 
+    /** Rounding may change a number's scale, so only its sign is still known. */
+    private static Growth rounded(Growth value) {
+        return value.isZeroOrNull() ? value : value.times(Growth.STEADY);
+    }
+
     /** The dialect spells a null as {@code nullif(0, 0)}, whose other branch is never taken. */
-    private static Growth ofChoice(HavingCondition condition, NumericTerm whenTrue, NumericTerm otherwise) {
+    private Growth ofChoice(HavingCondition condition, NumericTerm whenTrue, NumericTerm otherwise) {
         if (condition instanceof HavingCondition.Compare(var comparison, NumericTerm.Constant left, var right)
                 && left.equals(right)) {
             return of(comparison.holds(0) ? whenTrue : otherwise);
         }
-        return Growth.choice(of(condition), of(whenTrue), of(otherwise));
+        Growth one = of(whenTrue);
+        Growth other = of(otherwise);
+        // Without GROUP BY, countif is spelled as a count that is null until the window's first record.
+        boolean isEmptyCount = one.isZeroOrNull()
+                && other.isZeroOrNull()
+                && Stream.of(whenTrue, otherwise).anyMatch(AggregateTerm.Count.class::isInstance);
+        return Growth.choice(isEmptyCount ? Growth.Condition.STEADY : of(condition), one, other);
     }
 
     /** The dialect spells {@code x IS NULL}, for an aggregate, as {@code coalesce(x * 0, 1) = 1}. */

@@ -53,13 +53,13 @@ final class RuleTrial implements AlertingHub.Witness {
     }
 
     static QueryRequest query(String name, String sql, int window, int slide) {
-        return new QueryRequest(name, sql, 1_000L * window, 1_000L * slide, 1_000, false, OptionalLong.empty(), "test");
+        return new QueryRequest(name, sql, 1_000L * window, 1_000L * slide, 5_000, false, OptionalLong.empty(), "test");
     }
 
     static QueryRequest rule(String name, String sql, int window, int slide, int wait) {
         var alert = Optional.of(new AlertRule(1_000L * wait, new TreeMap<>()));
         return new QueryRequest(
-                name, sql, 1_000L * window, 1_000L * slide, 1_000, false, OptionalLong.empty(), "test", alert);
+                name, sql, 1_000L * window, 1_000L * slide, 5_000, false, OptionalLong.empty(), "test", alert);
     }
 
     TwoHubs hubs() {

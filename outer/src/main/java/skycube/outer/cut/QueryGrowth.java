@@ -22,8 +22,8 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +34,7 @@ import skycube.outer.tree.Builtins;
 import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
+import skycube.sql.EmptyVerdict;
 import skycube.sql.Growth;
 import skycube.sql.Growth.Condition;
 
@@ -54,76 +55,85 @@ final class QueryGrowth {
     private static final Set<String> LOCATIONS = Set.of("site", "region");
     private static final double MAX_EXPONENT = 16;
 
-    /** A sum's span outweighs this many keys. All spans together must stay well below a total's degree. */
-    private static final int LEAD_OF_SPAN = 8;
-
-    private static final int MAX_SPANS = 24;
-
     private final DuckDbSyntaxService syntax;
     private final ColumnLineage lineage;
     private final Schema schema;
     private final JsonNode whole;
     private final Map<ColumnLineage.Input, Growth> ofInputs = new IdentityHashMap<>();
 
-    /** Each set of a source's windows that some sum is over. */
-    private final List<List<JsonNode>> spans = new ArrayList<>();
-
-    private boolean areSpansReversed;
+    private final WindowSpans spans;
+    private final TotalFilters filters;
+    /** Says, by a total's filter, whether it is taken to have no records. */
+    private final Predicate<List<JsonNode>> isEmpty;
 
     QueryGrowth(DuckDbSyntaxService syntax, ColumnLineage lineage, Schema schema, JsonNode whole) {
+        this(syntax, lineage, schema, whole, _ -> false);
+    }
+
+    private QueryGrowth(
+            DuckDbSyntaxService syntax,
+            ColumnLineage lineage,
+            Schema schema,
+            JsonNode whole,
+            Predicate<List<JsonNode>> isEmpty) {
         this.schema = schema;
         this.whole = whole;
         this.syntax = syntax;
         this.lineage = lineage;
+        this.isEmpty = isEmpty;
+        spans = new WindowSpans(lineage, this::recordColumnsIn);
+        filters = new TotalFilters(whole);
     }
 
     /** Whether the query can have a row only for want of records. */
     boolean hasUpperLimit() {
-        if (hasUpperLimit(whole) || spans.size() > MAX_SPANS) {
+        if (hasQuery(whole, this::limitsFromAbove) || spans.areTooMany()) {
             return true;
         }
-        areSpansReversed = true;
         ofInputs.clear();
-        return spans.size() > 1 && hasUpperLimit(whole);
+        return (spans.reverse() && hasQuery(whole, this::limitsFromAbove))
+                || filters.cases().stream()
+                        .map(empty -> new QueryGrowth(syntax, lineage, schema, whole, empty))
+                        .anyMatch(growth -> hasQuery(
+                                whole,
+                                query -> is(query, "SELECT_NODE")
+                                        && growth.holdsWhileEmpty(lineage.selectOf(query), this)));
     }
 
-    /**
-     * Sums over different windows of answers do not keep their ratio while an open window fills, or while a site is away. Nothing says
-     * which of them grows faster, so each order is tried.
-     */
-    private int leadOf(JsonNode sum) {
-        var span = new ArrayList<JsonNode>();
-        addSpanOf(sum, span, Collections.newSetFromMap(new IdentityHashMap<>()));
-        if (span.stream().noneMatch(node -> node.path("table_name").asText().startsWith(SourceStandIns.RECORDS))) {
-            return 0;
-        }
-        Predicate<List<JsonNode>> isSame = other -> Stream.concat(span.stream(), other.stream())
-                .allMatch(node -> span.stream().anyMatch(one -> Trees.same(one, node))
-                        && other.stream().anyMatch(one -> Trees.same(one, node)));
-        if (spans.stream().noneMatch(isSame)) {
-            spans.add(span);
-        }
-        int place = Math.min(MAX_SPANS, Lists.placeWhere(spans, isSame));
-        return LEAD_OF_SPAN * (areSpansReversed ? MAX_SPANS - place : place);
-    }
-
-    /** Adds the reads that a value comes from, and the tests of a window's time on its way. */
-    private void addSpanOf(JsonNode value, List<JsonNode> span, Set<ColumnLineage.Input> seen) {
-        visit(value, node -> {
-            if (node.path("type").asText().startsWith("COMPARE_")
-                    && recordColumnsIn(node).stream().anyMatch(name -> name.startsWith("window_"))) {
-                span.add(node);
-            }
-            lineage.inputOf(node).filter(seen::add).ifPresent(input -> {
-                Optional.of(input.table()).filter(Normalizer::isRecords).ifPresent(span::add);
-                input.definitions().forEach(definition -> addSpanOf(definition.value(), span, seen));
-            });
-        });
-    }
-
-    private boolean hasUpperLimit(JsonNode query) {
+    private boolean hasQuery(JsonNode query, Predicate<JsonNode> test) {
         return ColumnLineage.readsRecords(query)
-                && (limitsFromAbove(query) || queriesWithin(query).anyMatch(this::hasUpperLimit));
+                && (test.test(query) || queriesWithin(query).anyMatch(inner -> hasQuery(inner, test)));
+    }
+
+    private boolean holdsWhileEmpty(Select select, QueryGrowth usual) {
+        return testsOf(select).stream()
+                        .map(test -> verdictOn(test, false, select, usual))
+                        .reduce(EmptyVerdict.OPEN, EmptyVerdict::and)
+                == EmptyVerdict.TRUE;
+    }
+
+    private EmptyVerdict verdictOn(JsonNode test, boolean isNegated, Select select, QueryGrowth usual) {
+        String type = test.path("type").asText();
+        if (type.equals("OPERATOR_NOT")) {
+            return verdictOn(childrenOf(test).getFirst(), !isNegated, select, usual);
+        }
+        if (type.matches("CONJUNCTION_(AND|OR)|COMPARE_BETWEEN")) {
+            return (type.equals("COMPARE_BETWEEN") ? RecordPredicateTranslator.between(test) : childrenOf(test))
+                    .stream()
+                            .map(term -> verdictOn(term, isNegated, select, usual))
+                            .reduce(type.equals("CONJUNCTION_OR") == isNegated ? EmptyVerdict::and : EmptyVerdict::or)
+                            .orElseThrow();
+        }
+        if (RecordPredicateTranslator.COMPARISONS.get(type) instanceof String operator) {
+            Function<QueryGrowth, EmptyVerdict> verdict = growth -> growth.of(test.get("left"), select)
+                    .verdictOn(operator, isNegated, growth.of(test.get("right"), select));
+            return verdict.apply(this).beside(verdict.apply(usual));
+        }
+        return lineage.inputOf(test).stream()
+                .flatMap(input -> input.definitions().stream())
+                .map(definition -> verdictOn(definition.value(), isNegated, definition.select(), usual))
+                .reduce(EmptyVerdict::or)
+                .orElse(EmptyVerdict.OPEN);
     }
 
     /** A subquery is taken from the traced expressions, since it may name the columns of this query. */
@@ -164,11 +174,13 @@ final class QueryGrowth {
     }
 
     private Condition conditionsOf(Select select) {
-        return all(
-                Stream.of(select.joinConditions(), select.where(), select.having())
-                        .flatMap(List::stream)
-                        .toList(),
-                select);
+        return all(testsOf(select), select);
+    }
+
+    private static List<JsonNode> testsOf(Select select) {
+        return Stream.of(select.joinConditions(), select.where(), select.having())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static boolean joinsOnAbsence(JsonNode from) {
@@ -397,9 +409,24 @@ final class QueryGrowth {
         List<Growth> values = each(arguments, select);
         Growth first = Growth.choice(
                 filter, values.isEmpty() ? Growth.of(1) : inputOf(name, call, values.getFirst()), Growth.NULL);
-        if (name.matches("count(_star|_?if)?|f?sum")) {
+        boolean isTotal = name.matches("count(_star|_?if)?|f?sum");
+        if (isTotal && isEmpty.test(filters.note(call, select))) {
+            return name.startsWith("count") ? Growth.of(0) : Growth.NULL;
+        }
+        if (isTotal && first.isZeroOrNull()) {
+            return name.startsWith("count") ? Growth.of(0) : first;
+        }
+        if (!first.isSteady()
+                && !first.isOfConstants()
+                && spans.isAcrossWindows(call, select)
+                && !(isTotal && first.isLinear() && arguments.stream().noneMatch(spans::weighsWindows))) {
+            // An open window's totals begin at zero beside those of the full ones, so only their sum and their maximum
+            // are sure to rise.
+            return name.equals("max") && first.isLinear() ? first.maximum().atAnyPace() : Growth.UNKNOWN;
+        }
+        if (isTotal) {
             boolean areRowsFew = areRowsFew(call, select);
-            Growth total = first.summed(keys + leadOf(call), areRowsFew);
+            Growth total = first.summed(keys + spans.leadOf(call, select), areRowsFew);
             return areRowsFew && name.startsWith("count") && countsValues(call, select)
                     ? total.asCountOfValues()
                     : total;

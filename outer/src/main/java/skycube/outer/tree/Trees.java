@@ -198,6 +198,11 @@ public final class Trees {
         return equalButForPlaces(NodeFactory.aliased(one, ""), NodeFactory.aliased(other, ""));
     }
 
+    /** Whether each of the wanted nodes is the {@linkplain #same same} as one of the others. */
+    public static boolean hasAll(List<JsonNode> nodes, List<JsonNode> wanted) {
+        return wanted.stream().allMatch(node -> nodes.stream().anyMatch(one -> same(one, node)));
+    }
+
     /** @throws UnsupportedQueryException if the tree is too large */
     public static <T extends JsonNode> T ofBoundedSize(T tree) {
         var _ = sizeOf(tree, MAX_BYTES);

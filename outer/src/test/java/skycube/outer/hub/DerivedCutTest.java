@@ -74,6 +74,23 @@ class DerivedCutTest {
         true  | sum(hits) FILTER (RECENT) / sum(hits) < 0.01
         true  | sum(hits) < 0.5 * (SELECT sum(hits) FROM answers.h WHERE NOT RECENT)
         true  | max(mean) > 100
+        false | max(errors) > 100 AND countif(errors > 10) >= 3
+        false | max(errors / hits) > 0.1 AND bool_or(errors > 5)
+        false | sum(CASE WHEN RECENT THEN errors ELSE 0 END) / sum(hits) FILTER (RECENT AND site = 'a') > 0.1
+        true  | max(hits) > 3 * min(hits)
+        true  | max(hits) > 1.25 * avg(hits)
+        true  | max(hits) > 1.25 * sum(hits) / count(*)
+        true  | max(hits) - min(hits) > 800
+        true  | max(hits) FILTER (NOT RECENT) > 2 * max(hits) FILTER (RECENT)
+        true  | stddev(hits) > 100
+        true  | median(hits) > 2 * quantile_disc(hits, 0.1)
+        true  | sum(hits * hits) * count(*) > 2 * sum(hits) * sum(hits)
+        true  | sum(100 / hits) > 5
+        true  | sum(CASE WHEN RECENT THEN 0 ELSE hits END) > 4 * sum(CASE WHEN RECENT THEN hits END)
+        true  | sum(CASE WHEN RECENT THEN -hits ELSE hits END) > 100
+        true  | coalesce(sum(hits - errors) FILTER (RECENT), 0) / greatest(sum(hits) FILTER (RECENT), 1) < 0.9
+        false | coalesce(sum(hits - errors), 0) / greatest(sum(hits), 1) < 0.9
+        false | coalesce(sum(errors) FILTER (RECENT), 0) / greatest(sum(hits) FILTER (RECENT), 1) > 0.1
         """)
     @Slow
     void aRuleWaitsForCompleteWindowsIfAnOpenOneOrAMissingSiteCanMakeItTrue(boolean waits, String having)
@@ -82,6 +99,28 @@ class DerivedCutTest {
                 .cut();
 
         assertThat(cut.membership().hasUpperLimit()).isEqualTo(waits);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        true  | SELECT domain FROM (SELECT *, RECENT AS r FROM answers.h) GROUP BY 1 HAVING sum(hits) FILTER (r) < sum(hits) FILTER (NOT r) / 4
+        true  | WITH h AS (FROM answers.h) SELECT 1 WHERE (SELECT sum(hits) FROM h WHERE RECENT) < (SELECT sum(hits) FROM h WHERE NOT RECENT) / 4
+        true  | FROM answers.h QUALIFY hits > 3 * avg(hits) OVER (PARTITION BY site, domain)
+        true  | FROM answers.h QUALIFY hits > 0.5 * sum(hits) OVER (PARTITION BY site, domain)
+        true  | FROM answers.h QUALIFY hits > 2 * lead(hits) OVER (PARTITION BY site, domain ORDER BY window_end)
+        true  | SELECT domain FROM (SELECT domain, RECENT AS r, sum(hits) AS n FROM answers.h GROUP BY ALL) GROUP BY 1 HAVING max(n) > 3 * min(n)
+        true  | SELECT domain FROM answers.h WHERE RECENT OR final AND window_end < now() GROUP BY 1 HAVING sum(hits) FILTER (RECENT) < sum(hits) FILTER (window_end < now()) / 2
+        true  | SELECT domain FROM (SELECT *, RECENT AS r, window_end < now() AS o FROM answers.h) GROUP BY 1 HAVING sum(hits) FILTER (r AND (r OR o)) < sum(hits) FILTER (r OR o) / 2
+        false | FROM answers.h WHERE errors > 0.1 * hits
+        false | FROM answers.h QUALIFY hits > 0.5 * sum(hits) OVER (PARTITION BY window_end)
+        true  | SELECT coalesce(sum(hits - errors), 0) / greatest(sum(hits), 1) AS share FROM answers.h WHERE domain = 'a' HAVING share < 0.9
+        true  | FROM (SELECT coalesce(sum(hits - errors) / sum(hits), 0) < 0.9 AS is_low FROM answers.h) WHERE is_low
+        false | SELECT coalesce(sum(hits - errors), 0) / greatest(sum(hits), 1) AS share FROM answers.h HAVING sum(hits) >= 50 AND share < 0.9
+        false | SELECT coalesce(sum(errors), 0) / greatest(sum(hits), 1) AS share FROM answers.h HAVING share > 0.1
+        """)
+    @Slow
+    void thatHoldsForTheRowsThatItReadsInQueriesOfAnyShape(boolean waits, String sql) throws Exception {
+        assertThat(cut(sql).cut().membership().hasUpperLimit()).isEqualTo(waits);
     }
 
     @ParameterizedTest
