@@ -40,6 +40,20 @@ tests:
           - exp_labels: {severity: warning, instance: edge-1}
             exp_annotations: {summary: The shipper edge-1 has found signs of lines that are in no file, runbook: lines-may-be-lost}
       - {alertname: SkycubeLinesMayBeLost, eval_time: 181m}
+  - name: a seal that trails by the site's lateness is not behind
+    interval: 1m
+    input_series:
+      - {series: 'skycube_site_seal_lag_seconds{instance="fra-1"}', values: 305x10 500x10}
+      - {series: 'skycube_site_lateness_seconds{instance="fra-1"}', values: 300x21}
+      - {series: 'skycube_site_leader{instance="fra-1"}', values: 1x21}
+      - {series: 'skycube_site_silent_leases{instance="fra-1"}', values: 0x21}
+    alert_rule_test:
+      - {alertname: SkycubeSealBehind, eval_time: 10m}
+      - alertname: SkycubeSealBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: fra-1}
+            exp_annotations: {summary: The site of fra-1 is not sealing time, runbook: a-window-is-stuck}
   - name: windows that are owed for a moment after each end raise nothing
     interval: 1m
     input_series:

@@ -58,7 +58,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Windows have been waiting for {{ $labels.site }} for 20 minutes", runbook: a-window-is-stuck}
       - alert: SkycubeSealBehind
-        expr: skycube_site_seal_lag_seconds > 120 and skycube_site_leader == 1 and skycube_site_silent_leases == 0
+        expr: skycube_site_seal_lag_seconds - skycube_site_lateness_seconds > 120 and skycube_site_leader == 1 and skycube_site_silent_leases == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The site of {{ $labels.instance }} is not sealing time", runbook: a-window-is-stuck}

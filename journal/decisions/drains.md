@@ -28,6 +28,8 @@ A final stores its drained sites, so the fleet can forget a drain after 30 days.
 **Old disks.** A log that has gone back may have lost the promise. It renews it from the fleet as soon as it hears a hub. A hub that refuses the log holds the drain's finals, and the accepted loss ends the drain in the fleet,
 so whatever was booked counts, with the mark. For that reason a claim covers drained sites too. What a restored site saves before any hub hears it can miss finals. It holds the same bytes as a site that was never drained and is cut off, and such a site must save.
 
+**Changed in 0.5.0.** A drain first [closes the time before it](closing-drains.md), and claims [leave drained sites out](../bugs/0.4.0/drain-costs-windows-at-write-off.md).
+
 **Cost.** One vote, about 8 bytes in the fleet for each drain of the last 30 days, and nothing on the links meanwhile.
 
 **Tests.** `DrainTest`, and the seeds above 300,000 with `--operators`.

@@ -972,6 +972,10 @@ components:
           type: [object, "null"]
           description: The hubs' finals with this site can differ for windows that end in this span.
           properties: {from: {type: integer}, to: {type: integer}}
+        drained_finals_may_lack_records:
+          type: [object, "null"]
+          description: The site went back to old disks in a drain. Finals of this span that name it in `drained` lack any records that it saved then.
+          properties: {from: {type: integer}, to: {type: integer}}
         needed_from: {type: integer, description: This hub has the final answers of the site's windows that start before this.}
         keeps_for: {type: array, items: {type: string}, description: The absent hub and the first 64 absent sites for which it keeps more than its retention.}
         keeps: {type: [string, "null"], enum: [totals, records, null], description: What it keeps for them.}

@@ -5,6 +5,8 @@ package skycube.wire;
  * Until then a node stores and sends only what {@linkplain FormatVersions#WRITTEN the last release} can read.
  */
 public enum Feature {
+    /** The fleet keeps the drained time that an accepted loss has put in doubt: see {@link FleetSite#doubtfulDrain}. */
+    DOUBTFUL_DRAINS(11),
     /** A drained site first waits for the records from before its drain, and its log keeps when the drain began. */
     CLOSING_DRAINS(11),
     /** A claim leaves out the sites that are drained in its windows. The version that accepts a loss at such a site adds them. */

@@ -16,15 +16,16 @@ import skycube.cube.Span;
  * that start at {@code until} or later.
  *
  * <pre>
- * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo [lostUpTo]]] losses(from agreedBy log)* [drained]
+ * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo [lostUpTo]]] losses(from agreedBy log)* [drained] [doubtFrom doubtTo]
  * </pre>
  *
  * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, 3 with
- * {@code lostUpTo}, or else 2. It is greater by 4 if {@link DrainedTimes} follow.
+ * {@code lostUpTo}, or else 2. It is greater by 4 if {@link DrainedTimes} follow, and by 8 if a doubtful drain does.
  *
  * @param firstLocation where the site was when it joined the fleet
  * @param regionChanges the oldest first
  * @param losses the oldest first
+ * @param doubtfulDrain finals of this time may call the site drained although it has records there, since its log went back and forgot the drain
  */
 public record FleetSite(
         SiteLocation firstLocation,
@@ -33,7 +34,8 @@ public record FleetSite(
         long until,
         Optional<WriteOff> writeOff,
         List<DataLoss> losses,
-        DrainedTimes drained) {
+        DrainedTimes drained,
+        Optional<Span> doubtfulDrain) {
     /** Beyond this the two oldest are merged into one that spans both. */
     public static final int MAX_LOSSES = 16;
 
@@ -41,6 +43,7 @@ public record FleetSite(
     public static final long MAX_AHEAD_MILLIS = 600_000;
 
     private static final int IS_DRAINED = 4;
+    private static final int HAS_DOUBTFUL_DRAIN = 8;
 
     /** In the windows that start at {@code from} or later, the site is in that region. */
     public record RegionChange(long from, String region) {}
@@ -85,6 +88,17 @@ public record FleetSite(
         losses = List.copyOf(losses);
     }
 
+    public FleetSite(
+            SiteLocation firstLocation,
+            List<RegionChange> regionChanges,
+            long since,
+            long until,
+            Optional<WriteOff> writeOff,
+            List<DataLoss> losses,
+            DrainedTimes drained) {
+        this(firstLocation, regionChanges, since, until, writeOff, losses, drained, Optional.empty());
+    }
+
     public static FleetSite of(ClusterLayout.Site site) {
         return new FleetSite(
                 site.place(), List.of(), site.since(), site.until(), Optional.empty(), List.of(), DrainedTimes.NONE);
@@ -118,7 +132,7 @@ public record FleetSite(
         var next = new ArrayList<>(regionChanges);
         long earliest = next.isEmpty() ? time : Math.max(time, next.getLast().from + 1);
         next.add(new RegionChange(Math.ceilDiv(earliest, Span.SLICE_MILLIS) * Span.SLICE_MILLIS, region));
-        return new FleetSite(firstLocation, next, since, until, writeOff, losses, drained);
+        return new FleetSite(firstLocation, next, since, until, writeOff, losses, drained, doubtfulDrain);
     }
 
     public boolean existsIn(Span window) {
@@ -172,14 +186,16 @@ public record FleetSite(
     }
 
     public FleetSite withTimes(long newSince, long newUntil) {
-        return new FleetSite(firstLocation, regionChanges, newSince, newUntil, writeOff, losses, drained);
+        return new FleetSite(
+                firstLocation, regionChanges, newSince, newUntil, writeOff, losses, drained, doubtfulDrain);
     }
 
     /** A second write-off can only move the first to an earlier time. */
     public FleetSite with(WriteOff next) {
         return writeOff.filter(off -> off.from <= next.from).isPresent()
                 ? this
-                : new FleetSite(firstLocation, regionChanges, since, until, Optional.of(next), losses, drained);
+                : new FleetSite(
+                        firstLocation, regionChanges, since, until, Optional.of(next), losses, drained, doubtfulDrain);
     }
 
     /** The log may have lost its promise to book nothing, so no drain holds from the loss on. */
@@ -191,11 +207,30 @@ public record FleetSite(
             DataLoss second = next.getFirst();
             next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
         }
-        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, next, drained.before(loss.from));
+        return new FleetSite(
+                firstLocation, regionChanges, since, until, writeOff, next, drained.before(loss.from), doubtfulDrain);
+    }
+
+    /** Notes the drained time that passed between that loss and its acceptance. Call it before the loss ends the drain. */
+    public FleetSite doubtingDrainsIn(DataLoss loss) {
+        Optional<Span> doubtful = drained.spans().stream()
+                .map(span -> new Span(Math.max(span.start(), loss.from), Math.min(span.end(), loss.agreedBy)))
+                .filter(span -> span.length() > 0)
+                .reduce((first, last) -> new Span(first.start(), last.end()));
+        return new FleetSite(
+                firstLocation,
+                regionChanges,
+                since,
+                until,
+                writeOff,
+                losses,
+                drained,
+                doubtful.or(() -> doubtfulDrain));
     }
 
     public FleetSite with(DrainedTimes more) {
-        return new FleetSite(firstLocation, regionChanges, since, until, writeOff, losses, drained.with(more));
+        return new FleetSite(
+                firstLocation, regionChanges, since, until, writeOff, losses, drained.with(more), doubtfulDrain);
     }
 
     long firstDifferenceFrom(FleetSite earlier) {
@@ -220,12 +255,13 @@ public record FleetSite(
         out.text(name()).text(firstLocation.region());
         out.list(regionChanges, change -> out.signed(change.from).text(change.region));
         out.signed(since).signed(until);
-        int flag = drained.spans().isEmpty() ? 0 : IS_DRAINED;
+        int flag = (drained.spans().isEmpty() ? 0 : IS_DRAINED) + (doubtfulDrain.isEmpty() ? 0 : HAS_DOUBTFUL_DRAIN);
         writeOff.ifPresentOrElse(off -> write(off, flag, out), () -> out.varint(flag));
         out.list(losses, loss -> loss.log.write(out.signed(loss.from).signed(loss.agreedBy)));
-        if (flag != 0) {
+        if ((flag & IS_DRAINED) != 0) {
             drained.write(out);
         }
+        doubtfulDrain.ifPresent(span -> out.signed(span.start()).signed(span.end()));
     }
 
     static FleetSite read(ByteReader in) {
@@ -233,7 +269,7 @@ public record FleetSite(
         List<RegionChange> changes = in.list(() -> new RegionChange(in.signed(), in.text()));
         long since = in.signed();
         long until = in.signed();
-        int form = in.below(2 * IS_DRAINED);
+        int form = in.below(2 * HAS_DOUBTFUL_DRAIN);
         return new FleetSite(
                 location,
                 changes,
@@ -241,7 +277,8 @@ public record FleetSite(
                 until,
                 readWriteOff(form % IS_DRAINED, in),
                 in.list(() -> readLoss(in)),
-                form < IS_DRAINED ? DrainedTimes.NONE : DrainedTimes.read(in));
+                (form & IS_DRAINED) == 0 ? DrainedTimes.NONE : DrainedTimes.read(in),
+                form < HAS_DOUBTFUL_DRAIN ? Optional.empty() : Optional.of(new Span(in.signed(), in.signed())));
     }
 
     private static void write(WriteOff off, int flag, ByteWriter out) {

@@ -75,6 +75,8 @@ record SiteHandlers(HubCaller hubCaller, HubStatusCache statusCache, NodeSetup n
         }
         status.whyFinalsWait().ifPresent(warnings::add);
         status.sites().forEach(site -> site.clockWarning().ifPresent(warnings::add));
+        status.sites()
+                .forEach(site -> site.drainWarning(SystemClock.now().wall()).ifPresent(warnings::add));
         return warnings;
     }
 

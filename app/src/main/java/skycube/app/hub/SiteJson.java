@@ -2,11 +2,13 @@ package skycube.app.hub;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.app.SystemClock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.Json;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
 
@@ -62,17 +64,18 @@ final class SiteJson {
                 .toList();
     }
 
+    private static @Nullable ObjectNode spanOf(Optional<Span> span) {
+        return span.map(it -> Json.object().put("from", it.start()).put("to", it.end()))
+                .orElse(null);
+    }
+
     private static void addLosses(SiteStatus site, ObjectNode json) {
         json.put(
                         "written_off_from",
                         site.member().writeOff().map(FleetSite.WriteOff::from).orElse(null))
                 .putPOJO("data_losses", lossesOf(site.member()))
-                .putPOJO(
-                        "finals_may_differ",
-                        site.finalsInDoubt()
-                                .map(span ->
-                                        Json.object().put("from", span.start()).put("to", span.end()))
-                                .orElse(null))
+                .putPOJO("finals_may_differ", spanOf(site.finalsInDoubt()))
+                .putPOJO("drained_finals_may_lack_records", spanOf(site.member().doubtfulDrain()))
                 .put(
                         "finals_held_after",
                         site.finalsHeldAfter().isPresent()

@@ -17,6 +17,7 @@ import skycube.cube.Span;
 import skycube.hub.history.CountedLogPrefix;
 import skycube.hub.links.LinkComponents;
 import skycube.hub.links.SiteReceiver;
+import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.TopologyRefusedException;
@@ -131,7 +132,9 @@ public final class FleetCommands {
                 (fleet, agreedBy, _) -> {
                     FleetSite present = siteOf(fleet, site);
                     return voting.lossToAccept(site, agreedBy)
-                            .map(loss -> fleet.with(present.with(loss)))
+                            .map(loss -> fleet.with(
+                                    (Feature.DOUBTFUL_DRAINS.isOnIn(fleet) ? present.doubtingDrainsIn(loss) : present)
+                                            .with(loss)))
                             .orElse(fleet);
                 },
                 now);

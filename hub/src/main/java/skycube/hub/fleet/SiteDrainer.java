@@ -180,7 +180,10 @@ final class SiteDrainer {
         }
         drain.triedAt = now.elapsed();
         boolean isOverdue = now.since(drain.askedAt) >= HAND_OVER_MILLIS;
-        if (isOverdue || (links.voters().sealedBefore(drain.site.name()) >= drain.from && !owesWindows(drain))) {
+        boolean hasSealed = links.voters().sealedBefore(drain.site.name()) >= drain.from;
+        if (isOverdue && !hasSealed && !links.voters().isInReach(drain.site.name(), now)) {
+            giveUp(drain, "it is out of reach, and has yet to seal the time before the drain");
+        } else if (isOverdue || (hasSealed && !owesWindows(drain))) {
             drain.outcome.complete(new ChangeOutcome.Made());
         }
     }

@@ -1,5 +1,7 @@
 package skycube.hub.model;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -58,6 +60,18 @@ public record SiteStatus(
                                 site(),
                                 Math.abs(clocksWrongByMillis) / 1_000,
                                 clocksWrongByMillis > 0 ? "ahead of" : "behind"));
+    }
+
+    /** A sentence for an operator, for a day after a loss was accepted that has put a drain in doubt. */
+    public Optional<String> drainWarning(long time) {
+        return member.doubtfulDrain()
+                .filter(_ -> time - member.losses().getLast().agreedBy()
+                        < Duration.ofDays(1).toMillis())
+                .map(span ->
+                        ("the site %s went back to old disks while it was drained. Finals from %s to %s that call it drained lack any records that it saved then."
+                                        + " Export that time to see them; a one-time question counts them")
+                                .formatted(
+                                        site(), Instant.ofEpochMilli(span.start()), Instant.ofEpochMilli(span.end())));
     }
 
     public String region() {

@@ -35,6 +35,9 @@ public record Scenario(
     /** The operated seeds above this have three to seven sites, and drain some. */
     static final long SEEDS_WITHOUT_DRAINS = 300_000;
 
+    /** The operated seeds above this drain a site while another is retired or written off. */
+    static final long SEEDS_WITHOUT_PAIRED_DRAINS = 500_000;
+
     /** The operated seeds above this have four to seven sites, which reboot while a hub is away, and whose clocks fall behind. */
     static final long SEEDS_WITHOUT_SITE_REBOOTS = 400_000;
 
@@ -60,6 +63,9 @@ public record Scenario(
 
     /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
     public static Scenario operated(long seed) {
+        if (seed > SEEDS_WITHOUT_PAIRED_DRAINS) {
+            return new ScenarioGenerator(seed, 3 + (int) (seed % 5)).drainedBesideAnotherChange();
+        }
         if (seed > SEEDS_WITHOUT_SITE_REBOOTS) {
             return new ScenarioGenerator(seed, 4 + (int) (seed % 4)).rebooted();
         }

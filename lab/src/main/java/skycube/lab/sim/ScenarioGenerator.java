@@ -292,6 +292,23 @@ final class ScenarioGenerator {
                 seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), faults, actions);
     }
 
+    /** As {@link #drained}, and about the time of the last drain another site is retired or written off. */
+    Scenario drainedBesideAnotherChange() {
+        Scenario base = drained();
+        OperatorAction drain = base.actions().reversed().stream()
+                .filter(action -> action.kind() == OperatorAction.Kind.DRAIN_SITE)
+                .findFirst()
+                .orElseThrow();
+        var actions = new ArrayList<>(base.actions());
+        actions.add(new OperatorAction(
+                random.one(List.of(OperatorAction.Kind.RETIRE_SITE, OperatorAction.Kind.WRITE_OFF)),
+                1 + drain.site() % (sites - 1),
+                random.nextInt(2),
+                drain.at() + random.nextInt(-15_000, 15_000)));
+        return new Scenario(
+                seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), base.faults(), actions);
+    }
+
     /** The queries of {@link #operated} and some of its faults, with reboots, snapshots and slow clocks in the place of its actions. */
     Scenario rebooted() {
         Scenario base = operated();

@@ -89,6 +89,16 @@ class DrainTest {
     }
 
     @Test
+    void aLeaseIsNotSilentWhileItsProducerHasTheTimeToReturnAfterADrain() {
+        site.changeLease(new LeaseRequest.Renew("edge", 1, at(31), "edge", at(31)));
+        drain("s1", 60);
+        hubs.runUntil(110);
+        assertThat(hubs.status(EAST).sites().get(1).silentProducers()).isZero();
+        hubs.runUntil(130);
+        assertThat(hubs.status(EAST).sites().get(1).silentProducers()).isOne();
+    }
+
+    @Test
     void laterQueriesAndQuestionsNeedNoDrainedSiteEvenAtAnEmptiedHubThatIsAlone() {
         drainAndStop(600);
         hubs.restartOn(WEST, new SimulatedHubStore());
@@ -137,6 +147,17 @@ class DrainTest {
     }
 
     @Test
+    void aSiteThatIsLostBeforeItHasSealedTheEarlierTimeMustBeKeptRunning() {
+        var outcome =
+                hubs.hub(EAST).drain("s1", 60_000, hubs.machine(EAST).machine().now());
+        hubs.run(1);
+        hubs.separate("s1", "east", "west");
+        hubs.run(30);
+
+        assertThat(outcome.getNow(null)).asString().contains("Unsettled", "keep it running");
+    }
+
+    @Test
     void withAHubAwayNothingChanges() {
         hubs.machine(WEST).kill();
         hubs.run(20);
@@ -166,6 +187,13 @@ class DrainTest {
         assertThat(hubs.answer(WEST, "all", 90))
                 .matches(Answer::isFinal)
                 .matches(answer -> answer.sites().get(1).dataLoss());
+        assertThat(hubs.hub(WEST)
+                        .fleet()
+                        .site("s1")
+                        .orElseThrow()
+                        .doubtfulDrain()
+                        .orElseThrow())
+                .matches(span -> span.encloses(new Span(at(45), at(95))));
         assertDrainedFinalsFrom(45);
     }
 

@@ -30,6 +30,7 @@ class RandomOperatorsTest {
                         LongStream.rangeClosed(200_001, 200_035),
                         LongStream.rangeClosed(300_001, 300_015),
                         LongStream.rangeClosed(400_001, 400_008),
+                        LongStream.rangeClosed(500_001, 500_005),
                         LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
                 .mapToObj(Scenario::operated);

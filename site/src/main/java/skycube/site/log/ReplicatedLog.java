@@ -205,9 +205,10 @@ public final class ReplicatedLog implements SiteLog {
         return parts.replica.summary().hubCheckResults();
     }
 
-    /** Says why the site saves no batch, while it is drained. */
+    /** Says until when the site is drained, while it is. */
     public Optional<String> whyDrained() {
-        return parts.replica.summary().drain();
+        Replica.Summary applied = parts.replica.summary();
+        return applied.hubCheckResults().drain().describe(applied.sealedBefore());
     }
 
     /** As of what this node has applied. */

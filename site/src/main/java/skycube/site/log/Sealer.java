@@ -68,7 +68,7 @@ final class Sealer {
                             before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before)));
         } else if (leadingTerm.isPresent()
                 && reachable > 0
-                && !drain.isUnderWay(state.sealedBefore())
+                && !excusesLeases(state, now)
                 && leases.needsNote(now.since(notedAt))
                 && pending.isDone()) {
             notedAt = now.elapsed();
@@ -124,6 +124,10 @@ final class Sealer {
         if (policy != null) {
             policy.onNodeRefusing(now);
         }
+    }
+
+    private synchronized boolean excusesLeases(Replica.Summary state, Now now) {
+        return policy != null && policy.excusesLeases(state.sealedBefore(), now);
     }
 
     private synchronized long due(

@@ -208,7 +208,7 @@ public final class SimulatedSite {
         long due = reign.policy().poll(sealedBefore, savingPeers, leader.siteTime());
         LeaseSummary leases = log.state().leaseSummary();
         if (savingPeers > 0
-                && !drain.isUnderWay(sealedBefore)
+                && !reign.policy().excusesLeases(sealedBefore, leader.siteTime())
                 && leases.needsNote(world.timeline().now() - notedAt)) {
             notedAt = world.timeline().now();
             commit(new Command.NoteServing(leader.siteTime().wall()));

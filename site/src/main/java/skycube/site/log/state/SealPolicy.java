@@ -71,6 +71,7 @@ public final class SealPolicy {
     private long latenessMillis;
     private long quorumSince;
     private long quorumSeenAt;
+    private long drainedAt = Now.LONG_AGO;
     private long nodeAwayAt = Now.LONG_AGO;
     private long secondFailureAt = Now.LONG_AGO;
     private long receiptsWaitedAt = Now.LONG_AGO;
@@ -189,6 +190,7 @@ public final class SealPolicy {
         producers.values().removeIf(progress -> progress.hasFallenSilent(now));
         if (drain.whyNoBatchIsSaved(sealedBefore).isPresent()) {
             quorumSince = now.elapsed(); // However short the drain is, a backlog follows it.
+            drainedAt = now.elapsed();
         }
         if (reachable == 0 || isQuorumNew(now)) {
             return sealedBefore;
@@ -213,6 +215,11 @@ public final class SealPolicy {
             }
         }
         return Math.max(sealedBefore, Span.sliceOf(limit - latenessMillis));
+    }
+
+    /** Whether a drain is under way, or has ended so lately that its producers may not be back. No lease falls silent or runs out then. */
+    public boolean excusesLeases(long sealedBefore, Now now) {
+        return drain.isUnderWay(sealedBefore) || now.since(drainedAt) < QUORUM_HOLD_MILLIS;
     }
 
     /** The hold lasts until the batches that came during it have been applied. */

@@ -84,6 +84,13 @@ public record SiteDrain(long from, long until, Closing closing) {
         return isUnderWay(sealedBefore) && !isClosing(sealedBefore) ? Optional.of(reason()) : Optional.empty();
     }
 
+    /** What a log with that seal tells an operator, while the drain is under way. */
+    public Optional<String> describe(long sealedBefore) {
+        return isClosing(sealedBefore)
+                ? Optional.of(reason() + ". It still waits for those from before " + Instant.ofEpochMilli(from))
+                : whyNoBatchIsSaved(sealedBefore);
+    }
+
     /** A batch without records only asks a question, or renews a lease. */
     Optional<String> refusalOf(Batch batch, long sealedBefore) {
         boolean isRefused = isClosing(sealedBefore)
