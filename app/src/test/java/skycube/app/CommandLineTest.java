@@ -150,6 +150,52 @@ class CommandLineTest {
     }
 
     @Test
+    void anExportNamesTheTimeOfADefinitionThatHasExpired() throws Exception {
+        replyWithEditedQuery("ab", 120_000, "n");
+
+        Ran ran = run("bin/skycube export --query q --from 0 --to 180000");
+
+        assertThat(ran.out().lines()).hasSize(2);
+        assertThat(ran.err()).contains("expired", "1970-01-01T00:01:00Z");
+        assertThat(ran.exitCode()).isOne();
+    }
+
+    @Test
+    void anArchiveGetsNoTimeTwiceFromAQueryThatWasAddedAgain() throws Exception {
+        replyWithEditedQuery("ab", 60_000, "n");
+        run("bin/skycube export --query q --from 0 --to 120000 --format parquet --out archive");
+        replyWithEditedQuery("cd", 60_000, "n");
+
+        Ran ran = run("bin/skycube export --query q --from 0 --to 180000 --format parquet --out archive; ls archive");
+
+        assertThat(ran.out().lines())
+                .containsExactly("q.ab.0-60000.parquet", "q.ab.60000-120000.parquet", "q.cd.120000-180000.parquet");
+        assertThat(ran.err()).contains("an earlier query of that name");
+    }
+
+    @Test
+    void anExportHasOneColumnForAnAliasWhoseCapitalsWereEdited() throws Exception {
+        replyWithEditedQuery("ab", 60_000, "N");
+
+        assertThat(run("bin/skycube export --query q --from 0 --to 60000 --format csv")
+                        .out()
+                        .lines())
+                .containsExactly("window_start,window_end,N", "0,60000,7");
+    }
+
+    /** The first definition has one window of a minute, and the column n. */
+    private void replyWithEditedQuery(String id, long secondFrom, String secondColumn) {
+        replies.put("/v1/queries/q", """
+                {"name": "q", "id": "%s", "from": 0, "definitions": [
+                  {"window": "1m", "slide": "1m", "from": 0, "until": 60000, "columns": ["n"]},
+                  {"window": "1m", "slide": "1m", "from": %d, "columns": ["%s"]}]}""".formatted(id, secondFrom, secondColumn));
+        for (long start = 0; start < 180_000; start += 60_000) {
+            replies.put("/v1/queries/q/windows/" + start, """
+                    {"final": true, "window": {"start": %d, "end": %d}, "rows": [{"n": 7}]}""".formatted(start, start + 60_000));
+        }
+    }
+
+    @Test
     void aQueryIsRemovedByItsId() throws Exception {
         replies.put("/v1/queries/q", "{\"name\": \"q\", \"id\": \"00000000000000ab\"}");
 

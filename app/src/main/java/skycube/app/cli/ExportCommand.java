@@ -133,13 +133,17 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
     private boolean writeParquet(Path folder) throws IOException {
         if (source.query == null) {
             FailoverClient site = cluster.site(requireNonNull(source.site));
-            try (var files = new ParquetFolder(folder, source.site)) {
+            try (var files = new ParquetFolder(folder, source.site, "")) {
                 archiveRecords(site, files);
             }
             return isAllSealed && !hasLeftOutUnsettledTime;
         }
         var finals = new FinalsExport(cluster.hubs(), source.query, terminal);
-        try (var files = new ParquetFolder(folder, finals.nameAndId())) {
+        try (var files = new ParquetFolder(folder, finals.name(), finals.id())) {
+            if (files.hasFilesOfOtherId()) {
+                terminal.remark(
+                        "The folder has files of an earlier query of that name. Their time is not exported again.");
+            }
             for (QueryPeriod period : finals.periodsFrom(from)) {
                 files.fill(
                         FinalsExport.startsBetween(period, from, to),

@@ -3,11 +3,13 @@ package skycube.app.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import skycube.app.CommandFailure;
 import skycube.app.http.Json;
@@ -20,29 +22,47 @@ final class FinalsExport {
     private final FailoverClient hubs;
     private final Terminal terminal;
     private final JsonNode query;
-    private final Set<String> allColumns = new LinkedHashSet<>();
+    /** The newest spelling of each column of any definition, by its name in lower case. */
+    private final Map<String, String> allColumns = new LinkedHashMap<>();
+
     private final LongSummaryStatistics gone = new LongSummaryStatistics();
     private boolean areAllFinal = true;
+
+    /** Nothing says how many windows an expired definition had. */
+    private boolean hasMetGap;
 
     FinalsExport(FailoverClient hubs, String name, Terminal terminal) {
         this.hubs = hubs;
         this.terminal = terminal;
         query = hubs.get(FailoverClient.queryPath(name));
-        query.path("definitions").forEach(one -> one.get("columns").forEach(column -> allColumns.add(column.asText())));
+        query.path("definitions")
+                .forEach(one -> one.get("columns")
+                        .forEach(column -> allColumns.put(column.asText().toLowerCase(Locale.ROOT), column.asText())));
     }
 
-    /** It tells this query from an earlier one of the same name. */
-    String nameAndId() {
-        return query.get("name").asText() + "." + query.get("id").asText();
+    String name() {
+        return query.get("name").asText();
     }
 
-    /** Those of the query's definitions, for an export from that time on. */
+    String id() {
+        return query.get("id").asText();
+    }
+
+    /** Those of the query's definitions, for an export from that time on. One more stands for each gap that expired definitions have left. */
     List<QueryPeriod> periodsFrom(long from) {
         List<QueryPeriod> all = QueryPeriod.allOf(query);
         if (from <= query.get("from").asLong() - all.getFirst().slideMillis()) {
             terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
         }
-        return all;
+        var withGaps = new ArrayList<QueryPeriod>();
+        for (QueryPeriod period : all) {
+            if (!withGaps.isEmpty() && withGaps.getLast().until() < period.from()) {
+                withGaps.add(new QueryPeriod(
+                        withGaps.getLast().until(), period.from(), Span.SLICE_MILLIS, Span.SLICE_MILLIS));
+            }
+            withGaps.add(period);
+        }
+        return withGaps;
     }
 
     /** The span in which those of the period's windows start that lie wholly between the two times. */
@@ -57,7 +77,9 @@ final class FinalsExport {
     long export(Span starts, Consumer<JsonNode> sink) {
         for (long start = starts.start(); start < starts.end(); start = QueryPeriod.startAfter(query, start)) {
             String path = FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
-            Optional<FailoverClient.Reply> reply = firstPage(path);
+            boolean isInGap = start >= QueryPeriod.at(query, start).until();
+            hasMetGap |= isInGap;
+            Optional<FailoverClient.Reply> reply = isInGap ? Optional.empty() : firstPage(path);
             if (reply.isEmpty()) {
                 gone.accept(start);
                 return start;
@@ -74,9 +96,9 @@ final class FinalsExport {
         if (gone.getCount() > 0) {
             throw new CommandFailure(
                     CommandFailure.REFUSED,
-                    "left out %d windows that have expired or are lost. The first starts at %s, and the last at %s"
+                    "left out %s windows that have expired or are lost. The first starts at %s, and the last by %s"
                             .formatted(
-                                    gone.getCount(),
+                                    hasMetGap ? "the" : gone.getCount(),
                                     Instant.ofEpochMilli(gone.getMin()),
                                     Instant.ofEpochMilli(gone.getMax())));
         }
@@ -121,8 +143,10 @@ final class FinalsExport {
     /** The rows of a query that has been replaced all get the columns of all its definitions, since a table has one heading. */
     private JsonNode withAllColumns(JsonNode row) {
         ObjectNode whole = Json.object();
-        allColumns.forEach(whole::putNull);
-        return allColumns.isEmpty() ? row : whole.setAll((ObjectNode) row);
+        allColumns.values().forEach(whole::putNull);
+        row.forEachEntry(
+                (column, value) -> whole.set(allColumns.getOrDefault(column.toLowerCase(Locale.ROOT), column), value));
+        return whole;
     }
 
     private static ObjectNode joined(ObjectNode window, JsonNode row) {

@@ -38,21 +38,32 @@ final class ParquetFolder implements Closeable {
     /** The end of each file's span, by its start. */
     private final NavigableMap<Long, Long> covered = new TreeMap<>();
 
-    ParquetFolder(Path folder, String source) throws IOException {
+    private boolean hasFilesOfOtherId;
+
+    /** @param id a query's, and empty for a site. A deleted query of the same name covers time too, or a sum over the folder would count that twice */
+    ParquetFolder(Path folder, String source, String id) throws IOException {
         this.folder = Files.createDirectories(folder);
-        this.source = FailoverClient.encode(source);
+        String encoded = FailoverClient.encode(source);
+        this.source = id.isEmpty() ? encoded : encoded + "." + id;
         lock = FileChannel.open(
                 folder.resolve("." + this.source + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
             throw new IOException("another export of " + source + " is writing there");
         }
-        var name =
-                Pattern.compile("\\.?" + Pattern.quote(this.source) + "\\.(\\d{1,18})-(\\d{1,18})\\.(parquet|empty)");
+        var name = Pattern.compile("\\.?" + Pattern.quote(encoded) + (id.isEmpty() ? "()" : "\\.(\\w+)")
+                + "\\.(\\d{1,18})-(\\d{1,18})\\.(parquet|empty)");
         FileOperations.list(folder).stream()
                 .map(file -> name.matcher(file.toFile().getName()))
                 .filter(Matcher::matches)
-                .forEach(file -> covered.put(Long.valueOf(file.group(1)), Long.valueOf(file.group(2))));
+                .forEach(file -> {
+                    hasFilesOfOtherId |= !file.group(1).equals(id);
+                    covered.merge(Long.valueOf(file.group(2)), Long.valueOf(file.group(3)), Math::max);
+                });
+    }
+
+    boolean hasFilesOfOtherId() {
+        return hasFilesOfOtherId;
     }
 
     /**
