@@ -13,7 +13,7 @@ They also had to keep every promise of an answer, without a second place that ma
 - **Stand-ins.** For the cut, each read of `answers.NAME` becomes an aggregation over records. So keys, bounds, a row's sites and upper limits are traced by the code that was there.
 - **The rows are merged, and the SQL is not rewritten.** Comparisons of a window's time with constants cut time into bands. If the query takes only sums, minima and maxima, one row for each key and band gives the same result. The burn rate then reads six bands, or 30,000 rows.
 - **Runs.** A band is merged from runs that are split at the roundest hour. They are cached by source and columns, so rules share them. A follower of the source's parts says which runs have changed.
-- **A final follows from the sources' finals,** so each hub makes its own. We thought that it needed no claim, [which was wrong](../runs/edits-and-derived-queries-from-outside.md). It is stored beside a source's final, with which an emptied hub copies it.
+- **A final follows from the sources' finals,** so each hub makes its own. We thought that it needed no claim, [which was wrong](../runs/edits-and-derived-queries-from-outside.md). It was stored beside a source's final, with which an emptied hub copied it, [and that was wrong too](reader-finals.md).
 
 ## The options
 

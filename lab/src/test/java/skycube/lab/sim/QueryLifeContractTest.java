@@ -17,9 +17,12 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.DeletionResult;
@@ -29,7 +32,7 @@ import skycube.lab.sim.world.TestHooks;
 import skycube.testing.Slow;
 import skycube.wire.QueryOptions;
 
-/** Every kind of query goes through the same life, and must keep the same promises. Times are minutes into the run. */
+/** Every kind of query goes through the same life, amid faults that a seed chooses, and must keep the same promises. Times are minutes into the run. */
 class QueryLifeContractTest {
     private static final String BY_DOMAIN = "SELECT domain, count(*) AS n FROM requests GROUP BY domain";
     private static final int WRITTEN_OFF_AT = 4 * WINDOW;
@@ -42,12 +45,18 @@ class QueryLifeContractTest {
         }
     }
 
-    private final HoursOfQueries life = new HoursOfQueries(TestHooks.UNTOUCHED);
+    private HoursOfQueries life;
+    private SplittableRandom random;
     private final List<Kind> kinds = new ArrayList<>();
 
-    @Test
+    /** An odd seed begins before the release is confirmed. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
     @Slow
-    void finalsThatNobodyReadLastThroughEditsAWriteOffArchivingAndEmptiedHubsForJustTheirKeep() throws Exception {
+    void finalsThatNobodyReadLastThroughEditsAWriteOffArchivingAndEmptiedHubsForJustTheirKeep(long seed)
+            throws Exception {
+        life = new HoursOfQueries(seed % 2 == 1 ? new UnconfirmedRelease(10) : TestHooks.UNTOUCHED);
+        random = new SplittableRandom(seed);
         life.put(query("source", BY_DOMAIN + " ORDER BY n"));
         life.put(query("outer_source", "SELECT domain, count(*) * count(*) // count(*) AS n FROM requests GROUP BY 1"));
         life.put(keptForADay(query("deleted", BY_DOMAIN + " ORDER BY domain")));
@@ -76,24 +85,25 @@ class QueryLifeContractTest {
         life.put(query("lengthened", BY_DOMAIN + " ORDER BY n DESC"));
         life.put(query("lengthened_reader", copyOf("outer_source") + " ORDER BY n"));
 
-        life.leapTo(WINDOW + 1);
+        leapAmidAFault(WINDOW + 1);
         life.put(keptForADay(query("edited", "SELECT status, count(*) AS n FROM requests GROUP BY status", 30, 30)));
         life.put(keptForADay(query("moved_reader", copyOf("source"))));
-        life.leapTo(2 * WINDOW + 1);
+        leapAmidAFault(2 * WINDOW + 1);
         add(query("lengthened", BY_DOMAIN + " ORDER BY n DESC"));
         add(query("lengthened_reader", copyOf("outer_source") + " ORDER BY n"));
-        life.leapTo(3 * WINDOW + 1);
+        leapAmidAFault(3 * WINDOW + 1);
+        life.hubs.call(EAST, (hub, now) -> hub.confirmFormat(11, Optional.empty(), now));
         DeletionResult deletion = life.hubs.call(EAST, (hub, now) -> hub.delete("deleted", OptionalLong.empty(), now));
         assertThat(deletion).isEqualTo(DeletionResult.DELETED);
         life.leapTo(WRITTEN_OFF_AT + 11);
         life.hubs.stopSite(2);
         life.hubs.run(20);
         life.hubs.call(EAST, (hub, now) -> hub.writeOff("s2", minute(WRITTEN_OFF_AT + 10), now));
-        life.leapTo(5 * WINDOW + 1);
+        leapAmidAFault(5 * WINDOW + 1);
         add(query("backfilled_reader", copyOf("source") + " ORDER BY domain"));
-        life.leapTo(END + 3);
+        leapAmidAFault(END + 3);
 
-        life.leapTo(7 * HOUR);
+        leapAmidAFault(7 * HOUR);
         life.leapTo(8 * HOUR);
         for (int hub : BOTH) {
             assertExpired("source", () -> life.client(hub).read("source", minute(0), null));
@@ -124,6 +134,27 @@ class QueryLifeContractTest {
             }
             assertThat(life.plansInHour(hub, 0)).isEmpty();
         }
+    }
+
+    private void leapAmidAFault(int minute) {
+        int hub = random.nextInt(2);
+        int fault = random.nextInt(5);
+        switch (fault) {
+            case 0 -> life.hubs.machine(hub).kill();
+            case 1 -> life.hubs.cutOff(hub);
+            case 2 -> life.hubs.separate("east", "west");
+            default -> {}
+        }
+        life.leapTo(minute);
+        switch (fault) {
+            case 0 -> life.hubs.machine(hub).start();
+            case 3 -> life.empty(hub);
+            case 4 -> life.hubs.reboot(hub);
+            default -> {}
+        }
+        life.hubs.reconnect(hub);
+        BOTH.forEach(life::client);
+        life.hubs.run(40);
     }
 
     /** Each final equals the receipts, and the table has just those finals, with their write-off. */
