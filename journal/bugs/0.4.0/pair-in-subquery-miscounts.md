@@ -9,6 +9,6 @@ Beside it, `(a, b) IN (('DE', 7), ('US', NULL))` was a syntax error, since the c
 
 **Fix.** The members are guarded, and the call stays bare. A list of rows is left to DuckDB. No guard is put within a query's own `try` either, where it hid a failure from that `try`.
 
-**Cost.** None. Stored queries are cut again.
+**Cost.** None. Stored queries [are cut again](../../decisions/cutting-stored-queries-again.md).
 
 **Test.** `AgainstDuckDbTest`, with the last lines of `queries.sql`.

@@ -1,12 +1,15 @@
 package skycube.outer;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.duckdb.DuckDbPool;
@@ -18,6 +21,7 @@ import skycube.hub.model.Answer;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.QueryCutter;
 import skycube.outer.cut.RecordConditions;
+import skycube.outer.cut.SiteScope;
 import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.sql.Plan;
@@ -33,8 +37,10 @@ public final class OneTimeSqlRunner {
     /**
      * @param columns the answer's, with DuckDB's types
      * @param parts the answers of its reads of the records, which may be about different sites
+     * @param tables the others that it has read
      */
-    public record TypedAnswer(Answer answer, List<TypedColumn> columns, List<Answer> parts) {}
+    public record TypedAnswer(
+            Answer answer, List<TypedColumn> columns, List<Answer> parts, List<QueryCutter.TableUse> tables) {}
 
     private final Schema schema;
     private final DuckDbSessions pool;
@@ -130,6 +136,24 @@ public final class OneTimeSqlRunner {
         return answer;
     }
 
+    /** Which of those places can be in the rows of a question that has got that answer. */
+    public SiteScope siteScopeOf(String sql, TypedAnswer answer, Set<SiteLocation> places, BooleanSupplier isAbandoned)
+            throws InterruptedException {
+        var tables = new HashMap<TableName, TableCatalog.Entry>();
+        var sources = new HashMap<TableName, SiteScope>();
+        for (QueryCutter.TableUse use : answer.tables()) {
+            tables.put(use.name(), use.table());
+            if (use.table() instanceof WindowTable windows) {
+                sources.put(use.name(), windows.siteScope());
+            }
+        }
+        try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, isAbandoned)) {
+            return QueryCutter.siteScopeOf(session, schema, TableCatalog.of(tables), sql, sources, places);
+        } catch (SqlException _) {
+            return SiteScope.UNKNOWN;
+        }
+    }
+
     /** That answer also lacks what the count of failures lacks, since those records may have failed. */
     private static TypedAnswer unlessFailed(TypedAnswer typed, TypedAnswer failures) {
         List<String> expressions = failures.answer().columns();
@@ -148,7 +172,8 @@ public final class OneTimeSqlRunner {
         return new TypedAnswer(
                 WindowCoverageSum.shortfallOf(failures.answer()).addedTo(typed.answer()),
                 typed.columns(),
-                Stream.concat(typed.parts().stream(), failures.parts().stream()).toList());
+                Stream.concat(typed.parts().stream(), failures.parts().stream()).toList(),
+                typed.tables());
     }
 
     /** @param asked the part of the span that the sites must read */
@@ -172,7 +197,7 @@ public final class OneTimeSqlRunner {
             parts = fetcher(cut, renewed, isAbandoned).answer(result.keyLists(), asked, question.timeoutMillis());
         }
         if (!cut.hasOuter()) {
-            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns(), parts);
+            return new TypedAnswer(parts.getFirst().withWindow(span), cut.typedColumns(), parts, result.tables());
         }
         try (var tables = new QuestionTables()) {
             var limit = ScanLimit.of(
@@ -185,7 +210,8 @@ public final class OneTimeSqlRunner {
             try (DuckDbSession session = (tables.areLarge() ? largePool : pool).open(millis, isAbandoned)) {
                 tables.giveTo(session);
                 Answer answer = new OuterSqlRunner(cut, plans).answer(session, span, parts);
-                return new TypedAnswer(tables.withTheirCoverage(answer, session), cut.typedColumns(), parts);
+                return new TypedAnswer(
+                        tables.withTheirCoverage(answer, session), cut.typedColumns(), parts, result.tables());
             }
         } catch (ExpiredFinalException _) {
             throw new UnansweredException(

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import skycube.duckdb.BlockTable;
 import skycube.duckdb.DuckDbSession;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.SiteScope;
 import skycube.outer.cut.TableCatalog;
 
 /** A table whose rows are those of the answers for some windows. What these lack, an answer that reads them lacks too. */
@@ -32,6 +33,9 @@ public interface WindowTable extends TableCatalog.Entry {
     /** Finds the windows that start in that range. It needs no child for that. */
     Scan scan(QueryCutter.TableUse use, OptionalLong from, OptionalLong to, ScanLimit limit)
             throws InterruptedException;
+
+    /** Which sites can be in its rows. It may wait for a child. */
+    SiteScope siteScope() throws InterruptedException;
 
     @Override
     default Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to) {

@@ -108,6 +108,20 @@ public final class RowLevelAccessFilter {
         return "%s(%s) AND (%s)%s".formatted(between(source, 0, start), text, between(source, start, end), rest);
     }
 
+    /** The condition that {@link #restrict} has put into that text. */
+    public static String conditionIn(String restricted) {
+        String where = whereOf(restricted).orElseThrow();
+        for (int end = where.indexOf(')'); end >= 0; end = where.indexOf(')', end + 1)) {
+            try {
+                var _ = StrictParser.query("SELECT count(*) FROM t WHERE " + where.substring(0, end + 1));
+                return where.substring(1, end);
+            } catch (SqlException _) {
+                // That parenthesis closes an inner one, or is within quotes.
+            }
+        }
+        throw new IllegalArgumentException("no condition has been put into " + restricted);
+    }
+
     private static String between(CharStream source, int from, int to) {
         return source.getText(Interval.of(from, to - 1));
     }

@@ -13,6 +13,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.cube.SchemaGrowth;
+import skycube.cube.SiteLocation;
 import skycube.wire.vote.FinalWindowClaims;
 
 /**
@@ -159,6 +160,11 @@ public record Fleet(
 
     public Fleet withHistory(SettingHistory next) {
         return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next, voting, format);
+    }
+
+    /** Each place that any site has had. */
+    public Set<SiteLocation> places() {
+        return sites.stream().flatMap(FleetSite::places).collect(Collectors.toUnmodifiableSet());
     }
 
     public int regionChanges() {

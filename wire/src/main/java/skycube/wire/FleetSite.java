@@ -347,4 +347,11 @@ public record FleetSite(
     private static long earlierIfMoved(long one, long other) {
         return one == other ? Long.MAX_VALUE : Math.min(one, other);
     }
+
+    /** Each place that it has had. */
+    public Stream<SiteLocation> places() {
+        return Stream.concat(
+                Stream.of(firstLocation),
+                regionChanges.stream().map(change -> new SiteLocation(name(), change.region())));
+    }
 }

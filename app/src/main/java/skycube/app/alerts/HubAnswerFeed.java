@@ -25,13 +25,14 @@ import skycube.wire.Fleet;
 import skycube.wire.OverdueProducers;
 import skycube.wire.QueryDefinition;
 
-/** Gives alerts the same answers that a stream gets. */
+/** Gives alerts the answers that a stream gets, without the sites that cannot be in their rows. */
 public record HubAnswerFeed(
         Hub hub,
         Streams streams,
         Predicate<QueryDefinition> hasUpperLimit,
         Function<QueryDefinition, RowLocations> locations,
-        Function<QueryDefinition, Optional<QuerySuspension>> outerFailures)
+        Function<QueryDefinition, Optional<QuerySuspension>> outerFailures,
+        Predicate<QueryDefinition> knowsSites)
         implements AnswerFeed {
     /** As {@link Hub#follow}. */
     public interface Streams {
@@ -46,11 +47,18 @@ public record HubAnswerFeed(
                 Hub::follow,
                 query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit(),
                 query -> CompiledQuery.of(hub.schema(), query).locations(),
-                _ -> Optional.empty());
+                _ -> Optional.empty(),
+                _ -> true);
     }
 
     public HubAnswerFeed(Hub hub, StandingAnswerService standing) {
-        this(hub, standing::follow, standing::hasUpperLimit, standing::locationsOf, standing::failuresOf);
+        this(
+                hub,
+                standing::followRule,
+                standing::hasUpperLimit,
+                standing::locationsOf,
+                standing::failuresOf,
+                standing::knowsSitesOf);
     }
 
     @Override
@@ -111,7 +119,10 @@ public record HubAnswerFeed(
         RowLocations rows = locations.apply(query);
         // Another site's row could take the place of one that is there for want of records.
         return new Shape(
-                compiled.cut().keyNames(), waitsForAll, waitsForAll && rows.relatesRows() ? Map.of() : rows.columns());
+                compiled.cut().keyNames(),
+                waitsForAll,
+                waitsForAll && rows.relatesRows() ? Map.of() : rows.columns(),
+                () -> knowsSites.test(query));
     }
 
     @Override

@@ -98,7 +98,11 @@ final class AnswerHandlers {
             call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
             return;
         }
-        scrape(call, new AnswerMetrics(name, sql.standing().cutOf(definition).keyNames(), answer), limit);
+        scrape(
+                call,
+                new AnswerMetrics(
+                        name, sql.standing().cutOf(definition).keyNames(), answer.withMissing(answer.lackingAt(time))),
+                limit);
     }
 
     private void scrape(HttpCall call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {

@@ -61,6 +61,7 @@ final class HubRoutes {
     private static void addQueries(Routes routes, OuterSqlComponents sql, HubStatusCache statusCache) {
         HubCaller hubCaller = sql.hubCaller();
         var queries = new QueryHandlers(hubCaller, statusCache, sql.standing(), sql.quotas());
+        OldCutRenewalThread.start(hubCaller, sql.standing());
         var lookups = new LookupHandlers(hubCaller, sql.lookups(), LatestLookupRenewer.start(hubCaller, queries));
         routes.add("GET", "/v1/queries", SCOPED, queries::list, "confirmed", "search", "state", "sort", "limit")
                 .add("PUT", "/v1/queries/{name}", SCOPED, queries::put, "replace", "dry_run")

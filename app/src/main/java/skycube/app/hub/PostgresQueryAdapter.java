@@ -1,15 +1,10 @@
 package skycube.app.hub;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import skycube.app.http.Problem;
 import skycube.app.security.AuditLog;
@@ -18,20 +13,21 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.cube.SpillChecks;
 import skycube.duckdb.TypedColumn;
-import skycube.hub.model.SiteShares;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.OneTimeSqlRunner;
 import skycube.outer.UnansweredException;
+import skycube.outer.cut.SiteScope;
 import skycube.postgres.QueryBackend;
 import skycube.postgres.catalog.Relation;
 import skycube.postgres.protocol.PostgresError;
 import skycube.postgres.protocol.SqlState;
 import skycube.sql.Row;
 import skycube.sql.SqlException;
+import skycube.wire.Fleet;
 
 /** A hub's one-time SQL, as the PostgreSQL port asks it. A question there has no {@code from} and {@code to}, so its WHERE gives its span. */
 record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog audit) implements QueryBackend {
-    private static final int MAX_NAMED_SITES = 20;
+
     private static final int ROWS_PER_SPILL_CHECK = 256;
 
     private interface Work<T> {
@@ -76,6 +72,7 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
         OneTimeSqlRunner.TypedAnswer typed =
                 refusing(() -> sql.answer(question(text, timeoutMillis), grant.scope(), isCancelled));
         var answer = typed.answer();
+        PostgresCoverage coverage = coverageOf(typed, text, isCancelled);
         Iterable<Row> rows = answer.rows()::iterator;
         Iterable<List<?>> values = () -> StreamSupport.stream(rows.spliterator(), false)
                 .<List<?>>map(row -> row.values().stream().map(Row.Value::shown).toList())
@@ -90,9 +87,9 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
                 typed.columns(),
                 values,
                 answer.rows().memoryBytes(),
-                shortfall(answer),
-                tolerance -> isTolerated(typed, sql.hubCaller().hub().siteShares(), tolerance),
-                remark(answer));
+                coverage.shortfall(),
+                tolerance -> coverage.isTolerated(sql.hubCaller().hub().siteShares(), tolerance),
+                coverage.remark());
     }
 
     @Override
@@ -100,56 +97,14 @@ record PostgresQueryAdapter(OuterSqlComponents sql, TokenGrant grant, AuditLog a
         return grant.tolerateMissing();
     }
 
-    /** Each read of the records goes by its own sites, since one that lacks all of them must not pass beside a larger one. */
-    static boolean isTolerated(OneTimeSqlRunner.TypedAnswer typed, SiteShares shares, double tolerance) {
-        return typed.answer().exact()
-                && Stream.concat(Stream.of(typed.answer()), typed.parts().stream())
-                        .allMatch(read -> shares.tolerates(tolerance, read.missing(), read.siteNames()));
-    }
-
-    static Optional<String> shortfall(skycube.hub.model.Answer answer) {
-        Stream<String> missing = answer.missing().stream()
-                .map(site -> answer.missingBecause().get(site) instanceof Enum<?> why
-                        ? site + " (" + why.name().toLowerCase(Locale.ROOT) + ")"
-                        : site);
-        return Stream.of(
-                        naming("the answer lacks all or some of the records of ", missing),
-                        Optional.of("the answer is not exact yet, so its values are estimates and its rows may change")
-                                .filter(_ -> !answer.exact()))
-                .flatMap(Optional::stream)
-                .reduce((one, other) -> one + "; " + other);
-    }
-
-    /** These hold for finals too, and asking again may never change them. So they are no reason for an error. */
-    static Optional<String> remark(skycube.hub.model.Answer answer) {
-        return Stream.of(
-                        naming("an operator has written off ", answer.writtenOff().stream()),
-                        naming(
-                                "an added column is null in the earlier of the records of ",
-                                answer.sites().stream()
-                                        .filter(site -> site.keptFrom()
-                                                .isAnyAfter(answer.window().start()))
-                                        .map(site -> site.site())),
-                        naming(
-                                "records may have been lost at ",
-                                answer.sites().stream()
-                                        .filter(site -> site.dataLoss())
-                                        .map(site -> site.site())),
-                        naming(
-                                "a silent producer's records may be lacking at ",
-                                answer.sites().stream()
-                                        .filter(site -> site.silentProducers() > 0)
-                                        .map(site -> site.site())))
-                .flatMap(Optional::stream)
-                .reduce((one, other) -> one + "; " + other);
-    }
-
-    private static Optional<String> naming(String lead, Stream<String> sites) {
-        List<String> all = sites.toList();
-        String rest = all.size() > MAX_NAMED_SITES ? " and " + (all.size() - MAX_NAMED_SITES) + " more" : "";
-        return all.isEmpty()
-                ? Optional.empty()
-                : Optional.of(all.stream().limit(MAX_NAMED_SITES).collect(joining(", ", lead, rest)));
+    /** Which sites can be in the rows is worked out only if one is lacking. */
+    private PostgresCoverage coverageOf(OneTimeSqlRunner.TypedAnswer typed, String text, BooleanSupplier isCancelled)
+            throws InterruptedException {
+        Fleet fleet = sql.hubCaller().hub().fleet();
+        SiteScope scope = PostgresCoverage.lackingIn(typed).isEmpty()
+                ? SiteScope.ALL
+                : refusing(() -> sql.oneTime(grant.scope()).siteScopeOf(text, typed, fleet.places(), isCancelled));
+        return new PostgresCoverage(typed, scope, fleet.sites());
     }
 
     private static OneTimeQuestion question(String text, long timeoutMillis) {

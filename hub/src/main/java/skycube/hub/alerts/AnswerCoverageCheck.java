@@ -123,7 +123,8 @@ final class AnswerCoverageCheck {
 
     /** Whether the rule may do without those sites, in a row that can have all the others too. */
     boolean tolerates(List<String> lacking, List<String> all) {
-        return hub.fleet().shares().tolerates(rule.settings().tolerateMissing(), lacking, all);
+        return rule.shape().knowsSites().getAsBoolean()
+                && hub.fleet().shares().tolerates(rule.settings().tolerateMissing(), lacking, all);
     }
 
     /** @param group the texts of the row's group columns. A null site or region, as in a total of grouping sets, leaves all sites */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
@@ -24,8 +25,17 @@ public interface AnswerFeed {
      * @param groupColumns those of the answer's columns that say which group a row is
      * @param hasUpperLimit whether more records can make a row vanish, by raising a total over a limit or by bringing a new extreme
      * @param locations by their names, the group columns that give the site or region of all the records that decide a row
+     * @param knowsSites false while the SQL may rule out some of the sites that its answers name. The rule then tolerates none
      */
-    record Shape(List<String> groupColumns, boolean hasUpperLimit, Map<String, Column.Location> locations) {}
+    record Shape(
+            List<String> groupColumns,
+            boolean hasUpperLimit,
+            Map<String, Column.Location> locations,
+            BooleanSupplier knowsSites) {
+        public Shape(List<String> groupColumns, boolean hasUpperLimit, Map<String, Column.Location> locations) {
+            this(groupColumns, hasUpperLimit, locations, () -> true);
+        }
+    }
 
     /** Tells the other hub since when this one has judged its rules without a break; the greatest long if it does not now. */
     void setPresentSince(long time);

@@ -61,8 +61,12 @@ public final class QueryRegistrar {
      */
     public CompletableFuture<RegistrationResult> register(
             QueryRequest request, Runnable requireRoom, Predicate<QueryDefinition> mayReplace, Now now) {
-        request.parts()
-                .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
+        // A column that was added since must not make a query's own text ambiguous.
+        if (!(catalogStore.byName().get(request.name()) instanceof QueryDefinition known
+                && known.sql().equals(request.sql()))) {
+            request.parts()
+                    .forEach(sql -> Plan.compileStanding(links.sites().fleet().schema(), sql));
+        }
         long deadline = now.elapsed() + CONFIRM_MILLIS;
         if (mayAddAtOnce(request, now)) {
             return registerAsKnown(request, requireRoom, deadline);
@@ -166,11 +170,7 @@ public final class QueryRegistrar {
         }
         QueryDefinition latest = history.entries().getLast();
         QueryDefinition wanted = draftReplacement(request, history);
-        boolean isRepeat = isSame(latest, wanted)
-                && (!latest.isDerived() || latest.cut().equals(wanted.cut()))
-                && lookupsOf(latest.cut())
-                        .toList()
-                        .equals(lookupsOf(wanted.cut()).toList());
+        boolean isRepeat = isSame(latest, wanted) && latest.cut().equals(wanted.cut());
         if (!isRepeat && replacements.hasOutcomeFrom(history, wanted.windows().first())) {
             return completedFuture(new Unconfirmed()); // The hub's time is behind the sites'.
         }
@@ -191,7 +191,11 @@ public final class QueryRegistrar {
             return Optional.of(new RegistrationResult.UpgradeUnconfirmed());
         }
         requireRoom.run();
-        if (!lookupsOf(wanted.cut()).allMatch(writer.lookups()::isCurrent)) {
+        List<Long> inUse = catalogStore.histories().of(wanted.queryId()).periods().stream()
+                .filter(period -> !period.isReplaced())
+                .flatMap(period -> lookupsOf(period.definition().cut()))
+                .toList();
+        if (!lookupsOf(wanted.cut()).allMatch(id -> writer.lookups().isCurrent(id) || inUse.contains(id))) {
             // A lookup has been replaced since the query was cut, and its old version may be cleared away.
             return Optional.of(new Unconfirmed());
         }

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ public record Answer(
         Map<String, MissingReason> missingBecause,
         List<String> sitesWithoutRecords,
         List<String> drained) {
+    /** A healthy site completes a window this soon after its end. One that is out of reach turns missing after as long. */
+    private static final long COMPLETE_WITHIN_MILLIS = 15_000;
 
     public Answer(
             Span window,
@@ -75,6 +79,39 @@ public record Answer(
         return Stream.concat(sites.stream().map(Coverage::site), missing.stream())
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * The sites of which it lacks records at that time. Besides the missing ones, those are the sites that have not completed a window which
+     * ended a while ago, as when a backlog is still crossing.
+     */
+    public List<String> lackingAt(long time) {
+        Stream<String> incomplete = time - window.end() < COMPLETE_WITHIN_MILLIS
+                ? Stream.empty()
+                : sites.stream().filter(site -> !site.complete()).map(Coverage::site);
+        return Stream.concat(missing.stream(), incomplete).distinct().sorted().toList();
+    }
+
+    /** The same rows, for a query in which the records of those sites cannot matter. */
+    public Answer withoutSites(Predicate<String> isRuledOut) {
+        UnaryOperator<List<String>> left =
+                names -> names.stream().filter(isRuledOut.negate()).toList();
+        return new Answer(
+                window,
+                revision,
+                isFinal,
+                exact,
+                sites.stream().filter(site -> !isRuledOut.test(site.site())).toList(),
+                left.apply(missing),
+                left.apply(writtenOff),
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups,
+                missingBecause,
+                left.apply(sitesWithoutRecords),
+                left.apply(drained));
     }
 
     /** The sites of the window that it does without for good. */

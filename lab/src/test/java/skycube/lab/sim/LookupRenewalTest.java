@@ -7,6 +7,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Column;
@@ -78,6 +79,17 @@ class LookupRenewalTest {
                     .hasMessageContaining("customer");
             assertThat(trial.hubs().hub(EAST).definition("health")).hasValue(source);
         }
+    }
+
+    @Test
+    void aQueryWhoseAliasHasBecomeAColumnCanBePutAgain() throws InterruptedException {
+        QueryRequest usage =
+                query("usage", "SELECT domain AS customer, count(*) FROM requests GROUP BY customer", 10, 10);
+        trial.putAt(20, usage);
+        addDimension("customer");
+
+        assertThat(trial.hubs().<RegistrationResult>call(EAST, (hub, now) -> hub.register(usage, now)))
+                .isInstanceOf(RegistrationResult.Registered.class);
     }
 
     private void addDimension(String name) {

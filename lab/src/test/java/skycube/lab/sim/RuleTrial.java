@@ -49,7 +49,7 @@ final class RuleTrial implements AlertingHub.Witness {
             var _ = new AlertingHub(
                     hubs.world(), hubs.machine(hub), _ -> client(hub).feed(), this, () -> isAlertmanagerUp);
         }
-        hubs.world().timeline().every(1_000, () -> save(traffic.apply(now())));
+        hubs.world().timeline().every(1_000, () -> save(0, traffic.apply(now())));
     }
 
     static QueryRequest query(String name, String sql, int window, int slide) {
@@ -102,8 +102,8 @@ final class RuleTrial implements AlertingHub.Witness {
         return (int) ((hubs.world().timeline().now() - at(0)) / 1_000);
     }
 
-    private void save(List<Requests> requests) {
-        SimulatedSite site = hubs.world().sites().getFirst();
+    void save(int siteNumber, List<Requests> requests) {
+        SimulatedSite site = hubs.world().sites().get(siteNumber);
         var hits = new ArrayList<LoggedRequest>();
         for (Requests some : requests) {
             var hit = new LoggedRequest(

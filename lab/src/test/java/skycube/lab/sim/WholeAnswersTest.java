@@ -131,6 +131,25 @@ class WholeAnswersTest {
         assertThat(east.askOnce(sum + " WHERE final", span).writtenOff()).containsExactly("s2");
     }
 
+    @Test
+    @Slow
+    void aSiteThatHasReturnedIsMissingFromAWindowOfTheTableUntilItsBacklogHasCrossed() throws Exception {
+        hubs.put(EAST, "all", TwoHubs.COUNT);
+        hubs.runUntil(30);
+        hubs.separate("s2", "east", "west");
+        hubs.runUntil(400);
+        hubs.join("s2", "east", "west");
+        hubs.runWhile(() -> hubs.answer(EAST, "all", 40).missing().contains("s2"));
+        hubs.separate("s2", "east", "west");
+        assertThat(hubs.answer(EAST, "all", 40).missing()).isEmpty();
+
+        Answer answer = east.askOnce("SELECT missing_sites FROM answers.\"all\"", new Span(at(40), at(45)));
+
+        assertThat(answer.missing()).containsExactly("s2");
+        assertThat(answer.rows().page(0, 1).getFirst().values().getFirst().shown())
+                .isEqualTo(1L);
+    }
+
     /** It takes six sites for a quorum to remain without those two. */
     private void makeOnlyTheFirstPartFinalAndWriteOffS2() throws InterruptedException {
         hubs = new TwoHubs(TestHooks.UNTOUCHED, 6);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,7 +84,15 @@ final class ColumnLineage {
     private final Set<JsonNode> optionalTables = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<JsonNode, List<JsonNode>> conditionsByJoin = new IdentityHashMap<>();
 
+    /** Whether the columns of a subquery in a FROM clause are traced into it. */
+    private final Predicate<JsonNode> isTraced;
+
     ColumnLineage(DuckDbSyntaxService syntax) {
+        this(syntax, table -> !Normalizer.isRecords(table) && readsRecords(table));
+    }
+
+    ColumnLineage(DuckDbSyntaxService syntax, Predicate<JsonNode> isTraced) {
+        this.isTraced = isTraced;
         this.syntax = syntax;
     }
 
@@ -293,7 +302,7 @@ final class ColumnLineage {
     }
 
     private Optional<List<Output>> columnsOf(JsonNode table) {
-        if (Normalizer.isRecords(table) || !readsRecords(table)) {
+        if (!isTraced.test(table)) {
             return syntax.columnsOf(table)
                     .map(columns -> columns.stream()
                             .map(column -> new Output(column.name(), List.of()))

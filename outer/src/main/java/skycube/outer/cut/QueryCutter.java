@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import skycube.cube.Schema;
+import skycube.cube.SiteLocation;
 import skycube.cube.View;
 import skycube.cube.columns.KeyFilter;
 import skycube.duckdb.DuckDbException;
@@ -185,6 +186,26 @@ public final class QueryCutter {
     public static RowLocations locationsOf(DuckDbSession session, Schema schema, TableCatalog catalog, String sql) {
         var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
         return RowLocations.of(cutter.prepare(sql), cutter.describe(sql), new ColumnLineage(cutter.syntax));
+    }
+
+    /**
+     * @param sql a query that can be cut
+     * @param sources the scope of each table of answers that it reads
+     */
+    public static SiteScope siteScopeOf(
+            DuckDbSession session,
+            Schema schema,
+            TableCatalog catalog,
+            String sql,
+            Map<TableName, SiteScope> sources,
+            Set<SiteLocation> places) {
+        var cutter = new QueryCutter(session, schema, catalog, OptionalLong.empty(), OptionalLong.empty());
+        return cutter.withText(sql, text -> {
+            JsonNode query = cutter.prepare(text);
+            var probes = new PlaceProbe(session, cutter.syntax, cutter.normalizer.tables(), places);
+            return new SiteScopeFinder(cutter.syntax, sources, probes::placesLeftOutBy)
+                    .find(query, cutter.describe(text));
+        });
     }
 
     /**

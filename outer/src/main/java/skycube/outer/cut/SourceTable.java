@@ -37,4 +37,8 @@ public record SourceTable(
     public Iterable<? extends List<?>> rows(OptionalLong from, OptionalLong to) {
         throw new UnsupportedOperationException("its rows differ for each of the reader's windows");
     }
+
+    public SourceTable withLayout(List<SourceColumn> other) {
+        return new SourceTable(query, other, locations, hasUpperLimit, seenMillis, horizon, anchor);
+    }
 }

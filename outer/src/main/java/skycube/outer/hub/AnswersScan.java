@@ -42,6 +42,11 @@ import skycube.wire.QueryDefinition;
 final class AnswersScan implements WindowTable.Scan {
     /** Is told of each window that is not read from the disk. */
     interface Listener {
+        /** What the scan is to take for that window's answer. */
+        default Answer asRead(Answer answer) {
+            return answer;
+        }
+
         default void onAnswer(Answer answer) {}
 
         /** Whether an expired window counts while the hub holds its final for a standing query. */
@@ -278,7 +283,7 @@ final class AnswersScan implements WindowTable.Scan {
             }
             isFinal &= answer != null && answer.isFinal();
             if (answer != null) {
-                answer = shared.isPresent() ? shared.get().apply(answer) : answer;
+                answer = listener.asRead(shared.isPresent() ? shared.get().apply(answer) : answer);
                 coverage.add(answer);
                 listener.onAnswer(answer);
                 if (!run.isEmpty() && !continues(run, answer)) {

@@ -13,6 +13,7 @@ import skycube.cube.WindowSeries;
 import skycube.duckdb.TypedColumn;
 import skycube.hub.Hub;
 import skycube.hub.answers.stored.FinalAnswerStore;
+import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QueryHistory;
 import skycube.hub.model.QueryTimeline;
@@ -24,6 +25,7 @@ import skycube.outer.UnansweredException;
 import skycube.outer.WindowTable;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.QueryCutter;
+import skycube.outer.cut.SiteScope;
 import skycube.outer.cut.SourceColumn;
 import skycube.outer.cut.SourceTable;
 import skycube.outer.cut.TableCatalog;
@@ -113,6 +115,11 @@ public final class AnswersTable implements WindowTable {
     }
 
     @Override
+    public SiteScope siteScope() throws InterruptedException {
+        return standing.siteScopes().of(periods, hub.ask((it, _) -> it));
+    }
+
+    @Override
     public Map<String, Long> timeColumns() {
         List<Long> lengths = periods.stream()
                 .map(period -> period.definition().windows().length())
@@ -168,7 +175,12 @@ public final class AnswersTable implements WindowTable {
                             own,
                             use.withKeyFilter(layout.filterFor(own, use.keyFilter())),
                             standing.scanMemory(),
-                            new AnswersScan.Listener() {},
+                            new AnswersScan.Listener() {
+                                @Override
+                                public Answer asRead(Answer answer) {
+                                    return answer.withMissing(answer.lackingAt(time));
+                                }
+                            },
                             filters.apply(period.definition()));
                     whole.add(scan, layout.placesIn(own));
                     scan.find(windows, end, period.until(), time, limit);

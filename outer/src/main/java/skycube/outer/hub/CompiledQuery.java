@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skycube.cube.Schema;
+import skycube.outer.Lookups;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.RowLocations;
 import skycube.outer.cut.SourceColumn;
+import skycube.outer.cut.SourceTable;
+import skycube.outer.cut.TableCatalog;
+import skycube.outer.cut.TableName;
 import skycube.outer.tree.Trees;
 import skycube.sql.Plan;
 import skycube.wire.QueryDefinition;
@@ -36,6 +40,37 @@ public record CompiledQuery(
     /** The cut for the window with that end. */
     CutQuery cutAt(long end) {
         return derived.map(own -> cut.withOuter(sql -> own.at(end, sql))).orElse(cut);
+    }
+
+    /** The versions of the lookups that it was cut with. */
+    TableCatalog lookupsIn(Lookups lookups) {
+        return name -> uploadOf(name).map(lookups::upload);
+    }
+
+    Optional<Long> uploadOf(TableName lookup) {
+        return Optional.of(cut.tables().indexOf(lookup))
+                .filter(place -> place >= 0)
+                .map(place -> definition.cut().orElseThrow().lookups().get(place));
+    }
+
+    /** Those of the present tables of answers that it reads, with the columns that they had when it was cut. */
+    TableCatalog sourcesAmong(TableCatalog present) {
+        return name -> placeOfSource(name)
+                .map(place -> derived.orElseThrow().sources().get(place))
+                .flatMap(source -> present.find(name)
+                        .map(SourceTable.class::cast)
+                        .filter(table -> table.query() == source.query())
+                        .map(table -> table.withLayout(source.columns())));
+    }
+
+    /** The place among its sources of the one that it reads as that table. */
+    Optional<Integer> placeOfSource(TableName table) {
+        return derived.filter(_ -> table.schema().equalsIgnoreCase(AnswersTable.SCHEMA))
+                .map(own -> own.sources().stream()
+                        .map(DerivedCut.Source::name)
+                        .toList()
+                        .indexOf(table.name()))
+                .filter(place -> place >= 0);
     }
 
     /** The columns of its {@code answers.NAME}. */

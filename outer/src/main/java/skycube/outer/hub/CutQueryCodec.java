@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.QueryCutter;
+import skycube.wire.FormatVersions;
 import skycube.wire.StoredQueryDecomposition;
 
 /**
@@ -28,6 +29,9 @@ final class CutQueryCodec {
     static final int VERSION_OF_RELEASE_0_3 = 2;
 
     static final int VERSION = 3;
+
+    /** The member with the newest folder format of the release that made the cut. Each release raises that, and those before 0.5 wrote none. */
+    private static final String RELEASE = "release";
 
     /** The member that has a derived query's {@link DerivedCut}. */
     private static final String DERIVED = "derived";
@@ -72,7 +76,10 @@ final class CutQueryCodec {
     }
 
     private static ObjectNode descriptionOf(CutQuery cut) {
-        return JSON.<ObjectNode>valueToTree(cut).put("version", VERSION).without(List.of("parts", "warnings"));
+        return JSON.<ObjectNode>valueToTree(cut)
+                .put("version", VERSION)
+                .put(RELEASE, FormatVersions.FOLDER.newest())
+                .without(List.of("parts", "warnings"));
     }
 
     /** It is empty for a query over the records. */
@@ -80,6 +87,11 @@ final class CutQueryCodec {
         return stored.sources().isEmpty()
                 ? Optional.empty()
                 : Optional.of(JSON.convertValue(read(stored, JsonNode.class).get(DERIVED), DerivedCut.class));
+    }
+
+    /** A later release's cut is not, so hubs of two releases never undo each other's. */
+    static boolean isOfEarlierRelease(StoredQueryDecomposition stored) {
+        return read(stored, JsonNode.class).path(RELEASE).asInt() < FormatVersions.FOLDER.newest();
     }
 
     static int versionOf(StoredQueryDecomposition stored) {

@@ -135,6 +135,7 @@ final class DerivedAnswers {
     }
 
     private Outcome read(QueryDefinition query, long start, Request request) throws InterruptedException {
+        standing.requireSoundCut(query);
         SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, request.limit(), it, now));
         Span window = query.windows().window(start);
         DefinitionPeriod period = periodWith(window, query, state, request.after() != null);

@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,8 +28,8 @@ import skycube.sql.SqlException;
 import skycube.wire.QueryDefinition;
 
 /**
- * A standing query keeps the cut that it was added with, and release 0.2 cut some wrongly. This looks at the queries of earlier releases again
- * (journal/decisions/cuts-of-the-last-release.md). Safe for any thread.
+ * Says whether the windows that have an earlier release's cut can be trusted. They cannot if this release refuses the text, if release 0.2 is
+ * known to have misread it (journal/decisions/cuts-of-the-last-release.md), or while {@link OldCutRenewer} cannot replace that cut. Safe for any thread.
  */
 final class OldCutCheck {
     private static final Logger LOG = LoggerFactory.getLogger(OldCutCheck.class);
@@ -42,7 +41,10 @@ final class OldCutCheck {
     private final Supplier<Schema> schema;
     private final Lookups lookups;
     private final DuckDbPool pool;
-    /** By the id of each query of release 0.2 that has been looked at. No more of them are added. */
+    /** By the id of each definition whose cut is outdated and cannot be replaced, the reason. */
+    private final Map<Long, String> unrenewable = new ConcurrentHashMap<>();
+
+    /** By the id of each definition with an earlier release's cut that has been looked at. */
     private final Map<Long, Optional<String>> refusals = new ConcurrentHashMap<>();
 
     OldCutCheck(Supplier<Schema> schema, Lookups lookups, DuckDbPool pool) {
@@ -53,7 +55,11 @@ final class OldCutCheck {
 
     /** It needs no child. */
     boolean isKnownToBeSound(QueryDefinition query) {
-        return !isOfRelease02(query)
+        if (unrenewable.containsKey(query.id())) {
+            return false;
+        }
+        return !hasCutOfEarlierRelease(query)
+                || query.isDerived()
                 || Optional.empty()
                         .equals(refusals.computeIfAbsent(
                                 query.id(),
@@ -64,18 +70,24 @@ final class OldCutCheck {
     }
 
     /**
-     * Says why the query's answers cannot be trusted, and what to do. That is so if it has a form that was misread, and is cut otherwise now.
+     * Says why the query's answers cannot be trusted, and what to do.
      *
      * @throws UnansweredException if no child is free to tell
      */
     Optional<String> refusalOf(QueryDefinition query) throws InterruptedException {
+        if (unrenewable.get(query.id()) instanceof String reason) {
+            return Optional.of(reason);
+        }
         if (!isKnownToBeSound(query) && !refusals.containsKey(query.id())) {
             try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
-                Optional<String> refusal = misreadForm(session, query)
+                Optional<String> refusal = Optional.of(query)
+                        .filter(OldCutCheck::isOfRelease02)
+                        .flatMap(_ -> misreadForm(session, query))
                         .map(form ->
                                 ("the query \"%s\" has %s, which release 0.2 may have misread when it was added. Delete it and add it again;"
                                                 + " give it a \"from\" to have its past windows made anew")
-                                        .formatted(query.name(), form));
+                                        .formatted(query.name(), form))
+                        .or(() -> refusalOfText(session, query));
                 refusals.put(query.id(), refusal);
                 refusal.ifPresent(reason -> LOG.error("No answers are given and no alerts raised, since {}", reason));
             } catch (DuckDbException e) {
@@ -111,7 +123,7 @@ final class OldCutCheck {
                         .flatMap(plan -> plan.groupBy().stream())
                         .anyMatch(Column.Location.class::isInstance)) {
             try (DuckDbSession session = pool.open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
-                return QueryCutter.locationsOf(session, schema.get(), lookupsOf(query), query.sql());
+                return QueryCutter.locationsOf(session, originalSchemaOf(query), lookupsOf(query), query.sql());
             } catch (SqlException | UnsupportedQueryException | DuckDbException | UnansweredException e) {
                 LOG.warn("Each row of the rule {} waits for all its sites: {}", query.name(), e.getMessage());
             } catch (InterruptedException _) {
@@ -119,6 +131,39 @@ final class OldCutCheck {
             }
         }
         return stored.locations();
+    }
+
+    /** @param reason it is empty once the cut has been replaced after all */
+    void setUnrenewable(QueryDefinition query, Optional<String> reason) {
+        if (reason.isEmpty()) {
+            unrenewable.remove(query.id());
+        } else if (unrenewable.put(query.id(), suspended(query, reason.get())) == null) {
+            LOG.error("No answers are given, since {}", unrenewable.get(query.id()));
+        }
+    }
+
+    static boolean hasCutOfEarlierRelease(QueryDefinition query) {
+        return query.cut().filter(CutQueryCodec::isOfEarlierRelease).isPresent();
+    }
+
+    /** A column that was added since may make the text ambiguous, so it must be refused under each schema that the cluster has had. */
+    private Optional<String> refusalOfText(DuckDbSession session, QueryDefinition query) {
+        Optional<String> first = Optional.empty();
+        for (Schema columns : schema.get().steps().toList().reversed()) {
+            try {
+                var _ = QueryCutter.standing(session, columns, lookupsOf(query), query.sql(), _ -> true);
+                return Optional.empty();
+            } catch (SqlException e) {
+                first = first.or(
+                        () -> Optional.of(suspended(query, "this release refuses its text: " + e.getMessage())));
+            }
+        }
+        return first;
+    }
+
+    private static String suspended(QueryDefinition query, String reason) {
+        return "an earlier release may have misread the query \"%s\" when it was added, and %s. Replace it, or delete it and add it again"
+                .formatted(query.name(), reason);
     }
 
     private static boolean isOfRelease02(QueryDefinition query) {
@@ -158,15 +203,14 @@ final class OldCutCheck {
     }
 
     private CutQuery cutAgain(DuckDbSession session, QueryDefinition query) {
-        return QueryCutter.withoutFormulas(session, schema.get(), lookupsOf(query), query.sql());
+        return QueryCutter.withoutFormulas(session, originalSchemaOf(query), lookupsOf(query), query.sql());
+    }
+
+    private Schema originalSchemaOf(QueryDefinition query) {
+        return OriginalSchema.of(CompiledQuery.of(schema.get(), query).plans(), schema.get());
     }
 
     private TableCatalog lookupsOf(QueryDefinition query) {
-        List<Long> uploads = query.cut().orElseThrow().lookups();
-        CutQuery stored = CutQueryCodec.load(query.cut().orElseThrow());
-        return name -> Optional.of(stored.tables().indexOf(name))
-                .filter(place -> place >= 0)
-                .map(uploads::get)
-                .map(lookups::upload);
+        return CompiledQuery.of(schema.get(), query).lookupsIn(lookups);
     }
 }

@@ -84,6 +84,7 @@ public final class StandingAnswerService {
 
     private final OutdatedPartRenewer renewer;
     private final OldCutCheck oldCuts;
+    private final SiteScopes siteScopes;
     private final ScanMemory scanMemory;
     private final DerivedAnswers derived;
     private final Cache<Long, CompiledQuery> compiled = Caffeine.newBuilder()
@@ -113,6 +114,7 @@ public final class StandingAnswerService {
         this.lookups = lookups;
         this.cutting = cutting;
         oldCuts = new OldCutCheck(schema, lookups, running);
+        siteScopes = new SiteScopes(this, lookups, running);
         scanMemory = new ScanMemory(cacheBytes);
         renewer = new OutdatedPartRenewer(schema, hub);
         evaluator = new OuterEvaluator(
@@ -129,18 +131,29 @@ public final class StandingAnswerService {
 
     /** @throws SqlException if the text is refused, or if it is to be shared and cannot be */
     public Prepared prepare(String sql, ReaderScope scope, boolean isShared) throws InterruptedException {
-        return prepare(sql, scope, isShared, schema.get());
+        return prepare(sql, scope, isShared, schema.get(), Optional.empty());
     }
 
     /** Cuts that definition's text again, with the present lookups and sources. Its names mean the same columns of the records as before. */
     public Prepared prepareAgain(QueryDefinition query, ReaderScope scope, boolean isShared)
             throws InterruptedException {
+        return prepareAgain(query, scope, isShared, Optional.empty());
+    }
+
+    /** As {@link #prepareAgain}, but with the lookups' versions and the sources' columns that it was cut with. So only the cutter can differ. */
+    Prepared prepareAsIfAddedNow(QueryDefinition query, ReaderScope scope) throws InterruptedException {
+        return prepareAgain(query, scope, query.options().isShared(), Optional.of(compile(query)));
+    }
+
+    private Prepared prepareAgain(
+            QueryDefinition query, ReaderScope scope, boolean isShared, Optional<CompiledQuery> tablesOf)
+            throws InterruptedException {
         Schema original = OriginalSchema.of(compile(query).plans(), schema.get());
         try {
-            return prepare(query.sql(), scope, isShared, original);
+            return prepare(query.sql(), scope, isShared, original, tablesOf);
         } catch (SqlException refusal) {
             // The text may name an added column that no part needs.
-            Prepared prepared = prepare(query.sql(), scope, isShared);
+            Prepared prepared = prepare(query.sql(), scope, isShared, schema.get(), tablesOf);
             if (!OriginalSchema.compilesAlike(prepared.plans(), original)) {
                 throw refusal;
             }
@@ -148,8 +161,12 @@ public final class StandingAnswerService {
         }
     }
 
-    /** @param visible the columns of the records that the text can name */
-    private Prepared prepare(String sql, ReaderScope scope, boolean isShared, Schema visible)
+    /**
+     * @param visible the columns of the records that the text can name
+     * @param tablesOf if it is present, the other tables are as they were for that query
+     */
+    private Prepared prepare(
+            String sql, ReaderScope scope, boolean isShared, Schema visible, Optional<CompiledQuery> tablesOf)
             throws InterruptedException {
         if (SiteDialectCheck.planOf(visible, sql).isPresent()) {
             Plan plan = Plan.compileStanding(visible, sql);
@@ -157,21 +174,23 @@ public final class StandingAnswerService {
                 throw new SqlException(SharingCheck.refusalOf("a LIMIT"), 1, 1);
             }
             return scope.isLimited()
-                    ? stored(scope.restrict(CutQuery.of(plan), schema.get()), List.of())
+                    ? stored(scope.restrict(CutQuery.of(plan), schema.get()), List.of(), visible)
                     : new Prepared(CutQuery.of(plan), Optional.empty(), List.of(plan));
         }
         var uploads = new HashMap<TableName, Long>();
-        TableCatalog catalog = name -> lookups.named(name).map(version -> {
-            uploads.put(name, version.upload().id());
-            return version.table();
-        });
+        TableCatalog catalog = name -> tablesOf.map(earlier -> earlier.uploadOf(name))
+                .orElseGet(() ->
+                        lookups.named(name).map(version -> version.upload().id()))
+                .map(upload -> {
+                    uploads.put(name, upload);
+                    return lookups.upload(upload);
+                });
+        TableCatalog present = AnswersTable.sources(hub, this, scope);
+        TableCatalog sources =
+                tablesOf.map(earlier -> earlier.sourcesAmong(present)).orElse(present);
         try (DuckDbSession session = cutting.shareOf(scope.owner()).open(SiteDialectCheck.CUT_MILLIS, () -> false)) {
             Optional<QueryCutter.Derived> overAnswers = Trees.lower(sql).contains(AnswersTable.SCHEMA)
-                    ? QueryCutter.derived(
-                            session,
-                            visible,
-                            AnswersTable.sources(hub, this, scope).or(scope.lookupsOf(catalog)),
-                            sql)
+                    ? QueryCutter.derived(session, visible, sources.or(scope.lookupsOf(catalog)), sql)
                     : Optional.empty();
             if (overAnswers.orElse(null) instanceof QueryCutter.Derived query) {
                 if (isShared) {
@@ -201,7 +220,8 @@ public final class StandingAnswerService {
             }
             Prepared prepared = stored(
                     scope.restrict(cut, schema.get()),
-                    cut.tables().stream().map(uploads::get).toList());
+                    cut.tables().stream().map(uploads::get).toList(),
+                    visible);
             if (!isShared) {
                 return prepared;
             }
@@ -217,9 +237,11 @@ public final class StandingAnswerService {
         }
     }
 
-    private Prepared stored(CutQuery cut, List<Long> uploads) {
+    /** Only a text that can name every column is held to the rules for new ones. */
+    private Prepared stored(CutQuery cut, List<Long> uploads, Schema visible) {
+        Schema present = schema.get();
         List<Plan> parts = cut.parts().stream()
-                .map(part -> Plan.compile(schema.get(), part))
+                .map(part -> visible.equals(present) ? Plan.compile(present, part) : Plan.compileStored(present, part))
                 .toList();
         return new Prepared(cut, Optional.of(CutQueryCodec.store(cut, uploads)), parts);
     }
@@ -265,6 +287,10 @@ public final class StandingAnswerService {
         if (oldCuts.refusalOf(query).orElse(null) instanceof String refusal) {
             throw new UnansweredException(UnansweredException.Reason.FAILED, refusal);
         }
+    }
+
+    OldCutCheck oldCuts() {
+        return oldCuts;
     }
 
     /** It is present if the query's cut is not sound, and while its outer SQL fails for some window. It may wait for a child. */
@@ -345,6 +371,25 @@ public final class StandingAnswerService {
                 (query, start, one) -> followDefinition(it, query, start, after, one, Optional.empty(), now));
     }
 
+    /** As {@link #follow}, but the answers name only the sites that can be in the rule's rows. */
+    public boolean followRule(
+            Hub it, String name, OptionalLong from, @Nullable String after, AnswerFollower follower, Now now) {
+        return it.follow(name, from, follower, (query, start, one) -> {
+            AnswerFollower narrowing =
+                    siteScopes.mayNameOtherSites(query) ? new RuleFollower(one, query, siteScopes, it) : one;
+            return followDefinition(it, query, start, after, narrowing, Optional.empty(), now);
+        });
+    }
+
+    /** Whether those answers are sure to name no other site, so that a tolerance can go by them. It needs no child. */
+    public boolean knowsSitesOf(QueryDefinition rule) {
+        return siteScopes.areSitesKnown(rule);
+    }
+
+    SiteScopes siteScopes() {
+        return siteScopes;
+    }
+
     boolean followDefinition(
             Hub it,
             QueryDefinition query,
@@ -358,7 +403,8 @@ public final class StandingAnswerService {
         if (query.isDerived()) {
             return derived.follow(it, query, start, seen, one, now);
         }
-        return query.hasOuterSql() || !oldCuts.isKnownToBeSound(query)
+        // These may wait for a child, so they need a thread of their own.
+        return query.hasOuterSql() || one instanceof RuleFollower || !oldCuts.isKnownToBeSound(query)
                 ? new OuterFollower(this, hub, query, seen, one, reader, it.time(now)).follow(it, start)
                 : it.followPart(query, start, seen, one);
     }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import skycube.outer.cut.CutQuery;
 import skycube.outer.cut.OutputMergeRule;
 import skycube.outer.cut.TableName;
+import skycube.wire.FormatVersions;
 import skycube.wire.StoredQueryDecomposition;
 
 /** The descriptions here are stored data. Never change that of a released version. */
@@ -43,7 +44,11 @@ class CutQueryCodecTest {
     void aNewCutHasAVersionAndEveryMemberThatRelease03Reads() {
         StoredQueryDecomposition stored = CutQueryCodec.store(cut(4, true), List.of());
 
-        assertThat(stored).isEqualTo(stored(OF_RELEASE_0_3.replaceFirst("}$", ",\"version\":3}")));
+        assertThat(stored)
+                .isEqualTo(stored(OF_RELEASE_0_3.replaceFirst(
+                        "}$", ",\"version\":3,\"release\":" + FormatVersions.FOLDER.newest() + "}")));
+        assertThat(CutQueryCodec.isOfEarlierRelease(stored)).isFalse();
+        assertThat(CutQueryCodec.isOfEarlierRelease(stored(OF_RELEASE_0_3))).isTrue();
         assertThat(CutQueryCodec.versionOf(stored)).isEqualTo(CutQueryCodec.VERSION);
     }
 

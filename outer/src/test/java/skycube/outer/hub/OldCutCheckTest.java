@@ -112,7 +112,7 @@ class OldCutCheckTest {
     private static QueryDefinition stored(String sql, String takenFor, String laterMembers)
             throws InterruptedException {
         StoredQueryDecomposition cut = CutQueryCodec.store(Oracle.standingCut(takenFor), List.of());
-        String description = cut.description().replaceAll(",\"(" + laterMembers + ")\":\\w+", "");
+        String description = cut.description().replaceAll(",\"(release|" + laterMembers + ")\":\\w+", "");
         var old = new StoredQueryDecomposition(
                 cut.parts(), CutQueryCodec.load(cut).hasOuter(), description, List.of());
         return new QueryDefinition(
