@@ -13,6 +13,7 @@ import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.QueryHistory;
@@ -59,6 +60,11 @@ public record HubAnswerFeed(
                 standing::locationsOf,
                 standing::failuresOf,
                 standing::knowsSitesOf);
+    }
+
+    @Override
+    public FailureBoundary failures() {
+        return hub.failures();
     }
 
     @Override

@@ -57,7 +57,7 @@ final class Dispatcher extends Handler.Abstract {
             done.failed(new EofException(e));
         } catch (RuntimeException e) {
             logFailure(request, e);
-            refuse(new Problem(500, "the node met a fault of its own; its log says more"), request, response, done);
+            refuse(Problem.ownFault(), request, response, done);
         }
         return true;
     }

@@ -53,6 +53,10 @@ public final class Problem extends RuntimeException {
         };
     }
 
+    public static Problem ownFault() {
+        return new Problem(500, "the node met a fault of its own; its log says more");
+    }
+
     /** Runs code that reads a client's input, and turns its {@link IllegalArgumentException} into a 400. */
     public static <T> T ifInvalid(Supplier<T> reading) {
         try {

@@ -22,6 +22,7 @@ import skycube.hub.model.HeapShare;
 import skycube.outer.OneTimeQuestion;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
+import skycube.outer.hub.ClientRevision;
 import skycube.outer.hub.ReadableQueries;
 import skycube.wire.QueryDefinition;
 
@@ -48,7 +49,7 @@ final class AnswerHandlers {
     void window(HttpCall call) throws IOException, InterruptedException {
         String name = call.segment("name");
         long start = HttpCall.wholeNumber("the window's start", call.segment("start"));
-        String after = call.parameter("after");
+        String after = ClientRevision.checked(call.parameter("after"));
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
         ReadableQueries reader = sql.readableBy(scope);

@@ -106,6 +106,10 @@ final class EventStream {
         while (deleted.cardinality() < ids.length) {
             List<Integer> due = changed.takeAll(Math.max(0, wroteAt + HEARTBEAT_MILLIS - SystemClock.elapsed()));
             if (due.stream().anyMatch(source -> !sources.get(source).unsent.isOpen())) {
+                if (sources.stream().anyMatch(source -> source.unsent.hasFailed())) {
+                    write(": the hub met a fault of its own in this stream; connect again\n\n");
+                    out.flush();
+                }
                 return;
             }
             call.bearer(); // throws once the token is revoked

@@ -12,6 +12,7 @@ import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.outer.UnansweredException;
 import skycube.outer.hub.HubThreadCaller;
 import skycube.sql.SqlException;
@@ -29,7 +30,7 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
         return await(0, question);
     }
 
-    /** It is 503 while the hub is catching up. A call may throw a {@link Problem}, an {@link SqlException} or an {@link UnansweredException}. Anything else stops the hub. */
+    /** It is 503 while the hub is catching up. A call may throw a {@link Problem}, an {@link SqlException} or an {@link UnansweredException}. Anything else is 500. */
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> question) {
         long began = SystemClock.elapsed();
@@ -96,9 +97,28 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
         });
     }
 
+    @Override
+    public boolean reportIfUnexpected(Kind kind, String subject, Throwable failure) {
+        boolean isUnexpected =
+                failure instanceof Problem problem ? problem.status() == 500 : !HubThreadCaller.isExpected(failure);
+        if (isUnexpected) {
+            hub.failures().report(kind, subject, failure);
+        }
+        return isUnexpected;
+    }
+
     private <T> CompletableFuture<T> put(Call<CompletableFuture<T>> question, Now now) {
+        hub.noticePause(now);
+        return hub.failures()
+                .confine(
+                        Kind.REQUEST,
+                        "a call to the hub",
+                        () -> putOrRefuse(question, now),
+                        () -> CompletableFuture.failedFuture(Problem.ownFault()));
+    }
+
+    private <T> CompletableFuture<T> putOrRefuse(Call<CompletableFuture<T>> question, Now now) {
         try {
-            hub.noticePause(now);
             hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
             return question.put(hub, now);
         } catch (Problem | SqlException | UnansweredException refusal) {

@@ -6,6 +6,7 @@ import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.SiteStatus;
 import skycube.hub.model.StandingQuery;
@@ -19,6 +20,14 @@ final class HubMetrics {
     static void report(HubCaller hubCaller, HubStatusCache statusCache, Metrics metrics) {
         boolean isPaused = hubCaller.diskGuard().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
+        for (Kind kind : Kind.values()) {
+            metrics.counter(
+                    "skycube_hub_failures_total",
+                    "Faults of its own that the hub has survived. Each is a bug, and its log says more.",
+                    hubCaller.hub().failures().total(kind),
+                    "in",
+                    kind.name().toLowerCase(Locale.ROOT));
+        }
         Optional<HubStatus> reading =
                 hubCaller.standstill().isPresent() ? Optional.empty() : statusCache.statusIfRead();
         if (reading.isEmpty()) {

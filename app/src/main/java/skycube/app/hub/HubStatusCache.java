@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.hub.Hub;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.StandingQuery;
 
@@ -56,7 +57,9 @@ final class HubStatusCache {
         this.hubCaller = hubCaller;
         Hub hub = hubCaller.hub();
         status = new Reading<>(hub::status);
-        queries = new Reading<>(_ -> hub.waitingFor().isEmpty() ? hub.queries() : List.of());
+        queries = new Reading<>(_ -> hub.waitingFor().isEmpty()
+                ? hub.failures().confine(Kind.REQUEST, "the list of queries", hub::queries, List::of)
+                : List.of());
     }
 
     static HubStatusCache start(HubCaller hubCaller) {

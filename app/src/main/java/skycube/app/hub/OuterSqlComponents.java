@@ -60,7 +60,7 @@ record OuterSqlComponents(
                 answers,
                 hubCaller.hub().derivedFinals(),
                 HeapShare.OUTER_SQL_RESULTS.ofThisProcess());
-        OuterFinalsMaker.start(standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::histories);
+        OuterFinalsMaker.start(hubCaller, standing, hubCaller.hub().derivedFinals(), hubCaller.hub()::histories);
         ReaderFinalsMaker.start(hubCaller, standing, hubCaller.hub()::histories);
         new OuterFinalsArchiver(hubCaller, standing).start(hubCaller.hub().derivedFinals());
         CpuMeter cpu = hubCaller.hub().cpu();

@@ -328,7 +328,14 @@ record QueryHandlers(
     }
 
     private Optional<QuerySuspension> suspensionOf(StandingQuery query) {
-        return query.suspension().or(() -> standing.suspensionOf(query.definition()));
+        return query.suspension()
+                .or(() -> standing.suspensionOf(query.definition()))
+                .or(() -> hubCaller
+                        .hub()
+                        .failures()
+                        .rules()
+                        .suspensionOf(query.definition().queryId())
+                        .filter(_ -> query.definition().alert().isPresent()));
     }
 
     private ObjectNode json(StandingQuery query) {

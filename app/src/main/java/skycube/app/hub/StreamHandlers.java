@@ -21,6 +21,7 @@ import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.duckdb.SharedCapacity;
+import skycube.outer.hub.ClientRevision;
 import skycube.outer.hub.ReadableQueries;
 import skycube.wire.QueryDefinition;
 
@@ -123,7 +124,7 @@ final class StreamHandlers {
             wanted.forEach(one -> request.selection()
                     .requireFits(sql.standing().cutOf(one.query).names()));
         }
-        String after = call.parameter("after");
+        String after = ClientRevision.checked(call.parameter("after"));
         String owner = request.scope().owner();
         enter(owner, wanted.size());
         try {

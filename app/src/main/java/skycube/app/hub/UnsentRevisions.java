@@ -34,6 +34,7 @@ final class UnsentRevisions implements AnswerFollower {
     private long settledBefore;
     private volatile boolean open = true;
     private volatile boolean ended;
+    private volatile boolean failed;
     private volatile long unfinishedFrom;
 
     /** @param disconnect must not block */
@@ -92,6 +93,16 @@ final class UnsentRevisions implements AnswerFollower {
     @Override
     public void onDisconnect() {
         close();
+    }
+
+    @Override
+    public void onFailure() {
+        failed = true;
+        close();
+    }
+
+    boolean hasFailed() {
+        return failed;
     }
 
     @Override

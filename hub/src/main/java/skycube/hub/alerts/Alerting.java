@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,10 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.Store;
 import skycube.wire.QueryDefinition;
 
@@ -49,6 +53,9 @@ public final class Alerting {
     private final DeferredTasks deferred;
     private final RuleFailureAlerts failures;
     private final Map<String, RuleRunner> runners = new TreeMap<>();
+    /** The id of each query that has a rule, by its name. */
+    private final Map<String, Long> ruleIds = new TreeMap<>();
+
     private final Queue<RuleRunner> toFollow = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
     /** Owners that the store names, as {@link AlertStore#storedRules} has them, until the catalog has said which of them are left. */
@@ -84,7 +91,8 @@ public final class Alerting {
                 new AlertIndex(memoryBytes),
                 // The other hub's finals follow its announcement within moments, so its uptime must be read afresh.
                 () -> view.later(clock.get().elapsed()).withTwinPresentSince(feed.twinPresentSince()),
-                clock);
+                clock,
+                feed.failures());
         parts.store().loadPages(parts.outbox(), clock.get());
         parts.outbox().owners().forEach(owner -> restoredOwners.put(owner, OptionalLong.empty()));
         restoredProgress = parts.store().loadProgress();
@@ -126,6 +134,8 @@ public final class Alerting {
             statusReadAt = now.elapsed();
             readStatus(feed.status(now), feed.time(now), now);
         }
+        // A rule that could not be begun is tried again with each status.
+        queries = isStatusDue && runners.size() < ruleIds.size() ? null : queries;
         readQueries(feed.queries());
         readTwinJudged(feed.takeTwinJudged());
         if (isStatusDue) {
@@ -166,9 +176,26 @@ public final class Alerting {
     }
 
     private void checkRules(Now now) {
-        List<String> rules = runners.values().stream().map(RuleRunner::name).toList();
         publishOwn(
-                RuleFailureAlerts.NAME, failures.check(rules, rule -> feed.failureOf(rule, now), feed.time(now)), now);
+                RuleFailureAlerts.NAME,
+                failures.check(ruleIds.keySet(), rule -> failureOf(rule, now), feed.time(now)),
+                now);
+    }
+
+    private Optional<String> failureOf(String rule, Now now) {
+        return Optional.ofNullable(ruleIds.get(rule))
+                .flatMap(feed.failures().rules()::suspensionOf)
+                .map(QuerySuspension::reason)
+                .or(() -> feed.failures()
+                        .confine(FailureBoundary.Kind.RULE, rule, () -> feed.failureOf(rule, now), Optional::empty));
+    }
+
+    /** A rule on which the hub's thread fails is marked as failing, and the others go on. */
+    private boolean attempt(String name, long queryId, BooleanSupplier work) {
+        return feed.failures().confine(FailureBoundary.Kind.RULE, name, work::getAsBoolean, () -> {
+            feed.failures().rules().add(queryId);
+            return false;
+        });
     }
 
     private void publishOwn(String name, List<Alert> firing, Now now) {
@@ -183,7 +210,17 @@ public final class Alerting {
         }
         queries = newest;
         var owners = new HashSet<String>();
-        newest.forEach((name, query) -> query.alert().ifPresent(_ -> owners.add(keepRunner(name, query))));
+        ruleIds.clear();
+        newest.forEach((name, query) -> query.alert().ifPresent(_ -> {
+            // The owner has the name in it, since a query's name can change, and its alerts' labels with it.
+            String owner = query.queryIdText() + " " + name;
+            owners.add(owner);
+            ruleIds.put(name, query.queryId());
+            var _ = attempt(name, query.queryId(), () -> {
+                keepRunner(owner, name, query);
+                return true;
+            });
+        }));
         runners.entrySet().stream()
                 .filter(known -> !owners.contains(known.getKey()))
                 .forEach(gone -> close(gone.getValue()));
@@ -200,9 +237,7 @@ public final class Alerting {
         subscriptions.remove(runner);
     }
 
-    /** Returns the rule's owner. That has the name in it, since a query's name can change, and its alerts' labels with it. */
-    private String keepRunner(String name, QueryDefinition query) {
-        String owner = query.queryIdText() + " " + name;
+    private void keepRunner(String owner, String name, QueryDefinition query) {
         if (runners.get(owner) instanceof RuleRunner runner) {
             runner.followDefinition(query, feed);
         } else {
@@ -220,13 +255,12 @@ public final class Alerting {
             toFollow.add(runner);
             runner.wake();
         }
-        return owner;
     }
 
     private void followSome(Now now) {
         for (int left = Math.min(FOLLOWS_AT_ONCE, toFollow.size()); left > 0; left--) {
             RuleRunner runner = toFollow.remove();
-            if (!runner.isClosed() && !follow(runner, now)) {
+            if (!runner.isClosed() && !attempt(runner.name(), runner.queryId(), () -> follow(runner, now))) {
                 toFollow.add(runner);
             }
         }
@@ -234,9 +268,13 @@ public final class Alerting {
 
     private boolean follow(RuleRunner runner, Now now) {
         var subscription = new Subscription(runner);
+        if (subscriptions.put(runner, subscription) instanceof Subscription earlier) {
+            earlier.hasEnded = true;
+        }
         boolean follows = feed.follow(runner.name(), OptionalLong.empty(), subscription, now);
-        if (follows) {
-            subscriptions.put(runner, subscription);
+        if (!follows) {
+            subscription.hasEnded = true;
+        } else {
             runner.replayMissedFinals(feed, now);
         }
         return follows;
@@ -322,6 +360,12 @@ public final class Alerting {
 
         @Override
         public void onDisconnect() {
+            onEnd();
+        }
+
+        @Override
+        public void onFailure() {
+            feed.failures().rules().add(runner.queryId());
             onEnd();
         }
 

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.QueryHistory;
@@ -36,6 +37,9 @@ public interface AnswerFeed {
             this(groupColumns, hasUpperLimit, locations, () -> true);
         }
     }
+
+    /** Any thread may use it. */
+    FailureBoundary failures();
 
     /** Tells the other hub since when this one has judged its rules without a break; the greatest long if it does not now. */
     void setPresentSince(long time);

@@ -10,12 +10,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.JudgedWindows;
 import skycube.wire.QueryDefinition;
 
@@ -24,7 +23,6 @@ import skycube.wire.QueryDefinition;
  * answers into the inbox, and a rule without news costs nothing. Safe for any thread.
  */
 final class RuleRunner {
-    private static final Logger LOG = LoggerFactory.getLogger(RuleRunner.class);
 
     /** What all rules share. */
     record Parts(
@@ -33,7 +31,8 @@ final class RuleRunner {
             AlertOutbox outbox,
             AlertIndex index,
             Supplier<RuleEvaluationContext> hub,
-            Supplier<Now> clock) {}
+            Supplier<Now> clock,
+            FailureBoundary failures) {}
 
     private final String owner;
     private final String name;
@@ -256,13 +255,15 @@ final class RuleRunner {
             Answer answer = begin(peeked);
             if (isClosed) {
                 forget(owner, parts);
+                parts.failures().rules().remove(queryId());
                 end();
             } else {
                 step(answer);
             }
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | StackOverflowError failure) {
             // The alerts stay as they were, and the next answer is judged as usual.
-            LOG.error("The rule {} failed to judge an answer", name, failure);
+            parts.failures().rules().add(queryId());
+            parts.failures().report(FailureBoundary.Kind.RULE, name, failure);
             end();
         }
     }
@@ -290,6 +291,7 @@ final class RuleRunner {
         if (answer != null && history.ruleFor(answer).orElse(null) instanceof Rule rule) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             judge(rule, answer, current, isCopy ? hub.ofCopiedFinal() : hub);
+            parts.failures().rules().remove(queryId());
         } else {
             current.judgeExplained(hub, parts.index().room());
             current.fireDue(hub.time());

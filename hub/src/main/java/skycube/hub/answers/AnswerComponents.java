@@ -130,7 +130,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
         needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
         watched = new WatchedPlans(sharedPlans, links.peer().watchedViews());
-        reader = new AnswerReader(sharedPlans, finals, expiry, links, clock, watched, ledger);
+        reader = new AnswerReader(sharedPlans, finals, expiry, links, clock, watched, ledger, workerPool.failures());
         var refinement =
                 new RefinementScheduler(orders, ledger.aheadOfSync(), copies.finals(), copies.totals(), workerPool);
         scheduler = new AnswerScheduler(

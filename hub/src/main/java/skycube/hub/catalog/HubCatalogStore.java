@@ -162,6 +162,10 @@ public final class HubCatalogStore {
 
     /** Stores the difference. */
     private void replaceBy(Catalog next) {
+        workerPool.failures().write(() -> storeAndAnnounce(next));
+    }
+
+    private void storeAndAnnounce(Catalog next) {
         Catalog before = catalog;
         catalog = next;
         List<SignedEntry> removed = catalog.removedSince(before).toList();

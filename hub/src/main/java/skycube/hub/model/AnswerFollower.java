@@ -35,6 +35,11 @@ public interface AnswerFollower {
     /** The hub will send it nothing more, although the query lives on. The reader should connect again. */
     default void onDisconnect() {}
 
+    /** As {@link #onDisconnect}, but because the hub has met an unexpected exception in this stream. */
+    default void onFailure() {
+        onDisconnect();
+    }
+
     /** Once false, the hub forgets this follower. */
     boolean isOpen();
 }

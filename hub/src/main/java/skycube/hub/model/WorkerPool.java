@@ -1,6 +1,7 @@
 package skycube.hub.model;
 
-import java.io.UncheckedIOException;
+import static skycube.hub.model.FailureBoundary.isAboutDisk;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,10 +27,9 @@ public final class WorkerPool {
     private final Executor workers;
     private final CpuMeter cpu = new CpuMeter();
     private final HubThread hubThread = new HubThread();
+    private final FailureBoundary failures = new FailureBoundary();
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
-    private volatile BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
-        throw failure;
-    };
+    private volatile @Nullable BiConsumer<Span, RuntimeException> onWindowFailure;
 
     public WorkerPool(Executor workers) {
         this.workers = cpu.inheriting(workers);
@@ -37,6 +37,10 @@ public final class WorkerPool {
 
     public CpuMeter cpu() {
         return cpu;
+    }
+
+    public FailureBoundary failures() {
+        return failures;
     }
 
     public HubThread hubThread() {
@@ -143,10 +147,14 @@ public final class WorkerPool {
 
     /** Any thread may report a failure that costs only that window. */
     public void report(Span window, RuntimeException failure) {
-        onWindowFailure.accept(window, failure);
+        if (onWindowFailure instanceof BiConsumer<Span, RuntimeException> listener) {
+            listener.accept(window, failure);
+        } else {
+            failures.report(FailureBoundary.Kind.WINDOW, window.toString(), failure);
+        }
     }
 
-    /** Sets where failures in the work on one window go. Without a listener they are thrown. */
+    /** Has failures in the work on one window go there, and not to the {@link #failures}. */
     public void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
         onWindowFailure = listener;
     }
@@ -158,9 +166,5 @@ public final class WorkerPool {
         for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
             next.accept(now);
         }
-    }
-
-    private static boolean isAboutDisk(@Nullable Throwable failure) {
-        return failure instanceof UncheckedIOException || (failure != null && isAboutDisk(failure.getCause()));
     }
 }

@@ -23,6 +23,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
 import skycube.hub.answers.policy.MadeUpKnowledge;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.QueryHistory;
@@ -35,6 +36,7 @@ import skycube.wire.QueryDefinition;
 /** A hub starts at second 100, and gets two finals, newest first. The first has resolved the alert that the second would raise. */
 class AlertingTest implements AnswerFeed {
     private final SortedMap<String, QueryDefinition> queries = new TreeMap<>(Map.of("errors", ruleThatWaits(0)));
+    private final FailureBoundary failures = new FailureBoundary();
     private final MemoryStore store = new MemoryStore();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<AnswerFollower> followers = new ArrayList<>();
@@ -42,6 +44,7 @@ class AlertingTest implements AnswerFeed {
     private Map<Long, JudgedWindows> judged = Map.of();
     private Map<Long, JudgedWindows> twinJudged = Map.of();
     private Now clock;
+    private String failingCall = "";
     private OptionalLong ownFinalsFrom = OptionalLong.empty();
     private long twinPresentSince = Long.MAX_VALUE;
 
@@ -103,6 +106,32 @@ class AlertingTest implements AnswerFeed {
         runTasks();
 
         assertThat(alertsOf(alerting)).extracting(Alert::state).containsExactly(Alert.State.FIRING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"historyOf", "shapeOf", "follow"})
+    void aRuleThatThrowsIsReportedAsFailingAndPagesOnceItNoLongerDoes(String call) {
+        failures.listen(_ -> {});
+        failingCall = call;
+        long rule = queries.get("errors").queryId();
+        Alerting alerting = startAt(1);
+        for (int second = 2; second < 20; second++) {
+            clock = new Now(1_000L * second, 1_000L * second);
+            alerting.poll(clock);
+            runTasks();
+        }
+
+        assertThat(failures.total(FailureBoundary.Kind.RULE)).isPositive();
+        assertThat(failures.rules().suspensionOf(rule)).isPresent();
+        assertThat(alerting.current()).extracting(RuleAlerts::name).containsExactly(RuleFailureAlerts.NAME);
+
+        failingCall = "";
+        clock = new Now(20_000, 20_000);
+        alerting.poll(clock);
+        offer(followers.getLast(), window(1).with("x"));
+
+        assertThat(failures.rules().suspensionOf(rule)).isEmpty();
+        assertThat(alerting.current()).extracting(RuleAlerts::name).contains("errors");
     }
 
     @Test
@@ -254,6 +283,12 @@ class AlertingTest implements AnswerFeed {
                 Optional.of(new AlertRule(forMillis, new TreeMap<>())));
     }
 
+    private void failIn(String call) {
+        if (call.equals(failingCall)) {
+            throw new IllegalStateException("a bug in " + call);
+        }
+    }
+
     private Alerting startAt(int second) {
         clock = new Now(1_000L * second, 1_000L * second);
         var workers = new Alerting.Workers(tasks::add, tasks::add, tasks::add);
@@ -284,6 +319,11 @@ class AlertingTest implements AnswerFeed {
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
+    }
+
+    @Override
+    public FailureBoundary failures() {
+        return failures;
     }
 
     @Override
@@ -333,11 +373,13 @@ class AlertingTest implements AnswerFeed {
 
     @Override
     public QueryHistory historyOf(QueryDefinition query) {
+        failIn("historyOf");
         return QueryHistory.of(Stream.of(query));
     }
 
     @Override
     public Shape shapeOf(QueryDefinition query) {
+        failIn("shapeOf");
         return new Shape(List.of("domain"), false, Map.of());
     }
 
@@ -368,6 +410,7 @@ class AlertingTest implements AnswerFeed {
 
     @Override
     public boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now) {
+        failIn("follow");
         followedFrom.add(from);
         return followers.add(follower);
     }

@@ -18,6 +18,7 @@ import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.alerts.RuleAlerts;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
 import skycube.hub.model.QueryHistory;
@@ -176,6 +177,11 @@ final class AlertingHub {
 
         WitnessedFeed(AnswerFeed real) {
             this.real = real;
+        }
+
+        @Override
+        public FailureBoundary failures() {
+            return real.failures();
         }
 
         @Override

@@ -46,8 +46,8 @@ class UnfitOuterSqlTest {
                 .after();
         DerivedResultStore finals = new FinalAnswerStore(new SimulatedHubStore()).derived();
         var batches = new Semaphore(0);
-        OuterFinalsMaker.start(
-                new SimulatedSqlClient(TwoHubs.countingAll().world(), TwoHubs.EAST).standing(), finals, () -> {
+        var sql = new SimulatedSqlClient(TwoHubs.countingAll().world(), TwoHubs.EAST);
+OuterFinalsMaker.start(sql, sql.standing(), finals, () -> {
                     batches.release();
                     return catalog;
                 });

@@ -12,14 +12,13 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.hub.model.QueryHistories;
 import skycube.outer.UnansweredException;
 import skycube.wire.QueryDefinition;
@@ -29,7 +28,7 @@ import skycube.wire.QueryDefinition;
  * whose sources have changed, and reads those again. The newest come first, and an open one is revised once in each refresh at most.
  */
 final class DerivedFollower {
-    private static final Logger LOG = LoggerFactory.getLogger(DerivedFollower.class);
+
     private static final long POLL_MILLIS = 250;
 
     /** The sites seal a window one after the other. This gathers those changes, and spaces the tries after a failure. */
@@ -138,9 +137,12 @@ final class DerivedFollower {
             while (follower.isOpen() && takeStep()) {
                 hub.pause(reviseOneOldWindow() ? 0 : POLL_MILLIS);
             }
-        } catch (InterruptedException | RuntimeException e) {
-            LOG.debug("A follower of {} must connect again", query.name(), e);
-            follower.onDisconnect();
+        } catch (InterruptedException | RuntimeException | StackOverflowError e) {
+            if (hub.reportIfUnexpected(Kind.STREAM, query.name(), e)) {
+                follower.onFailure();
+            } else {
+                follower.onDisconnect();
+            }
         }
     }
 

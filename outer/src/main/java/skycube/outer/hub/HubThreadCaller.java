@@ -3,7 +3,12 @@ package skycube.outer.hub;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skycube.cube.Now;
+import skycube.duckdb.DuckDbException;
 import skycube.hub.Hub;
+import skycube.hub.answers.stored.ExpiredFinalException;
+import skycube.hub.model.FailureBoundary.Kind;
+import skycube.outer.UnansweredException;
+import skycube.sql.SqlException;
 
 /** Puts calls to a hub on the hub's own thread, and waits for their results. Any other thread may use it. */
 public interface HubThreadCaller {
@@ -32,6 +37,26 @@ public interface HubThreadCaller {
     /** Runs the task on a thread of its own. A simulation overrides it, to say when that thread runs. */
     default void start(Runnable task) {
         Thread.startVirtualThread(task);
+    }
+
+    /**
+     * Takes what has ended a stream or some background work, and returns whether it is a fault of the hub's own. A real hub counts and logs
+     * such a one, and a simulation fails on it.
+     */
+    default boolean reportIfUnexpected(Kind kind, String subject, Throwable failure) {
+        if (isExpected(failure)) {
+            return false;
+        }
+        throw new IllegalStateException(kind + " " + subject, failure);
+    }
+
+    /** Whether it is a refusal that says what is wrong, or the end of a wait. */
+    static boolean isExpected(Throwable failure) {
+        return failure instanceof UnansweredException
+                || failure instanceof SqlException
+                || failure instanceof DuckDbException
+                || failure instanceof ExpiredFinalException
+                || failure instanceof InterruptedException;
     }
 
     /** The results of all those, once each has one. */

@@ -10,8 +10,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.FlatIterator;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
@@ -23,6 +21,7 @@ import skycube.hub.answers.stored.StoredHistory;
 import skycube.hub.answers.stored.StoredWindows;
 import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.outer.cut.CutQuery;
 import skycube.sql.Rows;
 import skycube.wire.QueryDefinition;
@@ -32,7 +31,6 @@ import skycube.wire.QueryDefinition;
  * does that after the hub has archived an hour. An hour that it misses is copied by its first reader.
  */
 public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService standing) {
-    private static final Logger LOG = LoggerFactory.getLogger(OuterFinalsArchiver.class);
 
     public void start(DerivedResultStore finals) {
         BlockingQueue<Long> hours = new LinkedBlockingQueue<>();
@@ -104,8 +102,8 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
                     tryToArchive(period, hour);
                 }
             }
-        } catch (RuntimeException e) {
-            LOG.debug("An hour's finals are left to their first readers to archive", e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, "the archives of outer SQL", e);
         }
     }
 
@@ -115,8 +113,8 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
             if (partsOf(query) instanceof List<StoredHistory> parts && !parts.isEmpty()) {
                 archive(query, period.until(), parts, hour);
             }
-        } catch (RuntimeException e) {
-            LOG.debug("An hour's finals of {} are left to their first reader to archive", query.name(), e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
         }
     }
 

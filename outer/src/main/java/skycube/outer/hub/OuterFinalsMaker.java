@@ -13,6 +13,7 @@ import skycube.cube.Span;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.hub.model.QueryHistories;
 import skycube.hub.model.SlidingPanePolicy;
 import skycube.wire.QueryDefinition;
@@ -33,6 +34,7 @@ public final class OuterFinalsMaker {
     private record NewFinal(long plan, Span window) {}
 
     private final BlockingDeque<NewFinal> waiting = new LinkedBlockingDeque<>(MAX_WAITING);
+    private final HubThreadCaller hub;
     private final StandingAnswerService standing;
     private final DerivedResultStore finals;
     private final Supplier<QueryHistories> catalog;
@@ -40,7 +42,11 @@ public final class OuterFinalsMaker {
     private Map<Long, List<CompiledQuery>> byPlan = Map.of();
 
     private OuterFinalsMaker(
-            StandingAnswerService standing, DerivedResultStore finals, Supplier<QueryHistories> catalog) {
+            HubThreadCaller hub,
+            StandingAnswerService standing,
+            DerivedResultStore finals,
+            Supplier<QueryHistories> catalog) {
+        this.hub = hub;
         this.standing = standing;
         this.finals = finals;
         this.catalog = catalog;
@@ -48,8 +54,11 @@ public final class OuterFinalsMaker {
 
     /** @param catalog it gives the same object until the standing queries change */
     public static void start(
-            StandingAnswerService standing, DerivedResultStore finals, Supplier<QueryHistories> catalog) {
-        var maker = new OuterFinalsMaker(standing, finals, catalog);
+            HubThreadCaller hub,
+            StandingAnswerService standing,
+            DerivedResultStore finals,
+            Supplier<QueryHistories> catalog) {
+        var maker = new OuterFinalsMaker(hub, standing, finals, catalog);
         finals.onNewFinal((window, plan) -> maker.add(new NewFinal(plan, window)));
         Thread.ofPlatform().name("outer-finals").daemon().start(maker::work);
     }
@@ -95,11 +104,8 @@ public final class OuterFinalsMaker {
                         ? standing.whole(query.definition(), parts)
                         : standing.read(_ -> query.definition(), window.start(), null);
             }
-        } catch (RuntimeException e) {
-            LOG.debug(
-                    "A final answer of {} is left to its first reader",
-                    query.definition().name(),
-                    e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, query.definition().name(), e);
         }
     }
 

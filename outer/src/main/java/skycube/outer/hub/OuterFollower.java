@@ -13,12 +13,11 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.outer.UnansweredException;
 import skycube.wire.QueryDefinition;
 
@@ -27,7 +26,7 @@ import skycube.wire.QueryDefinition;
  * its own makes their answers, in that order, and tries again where there is none yet, so that no final answer is skipped.
  */
 final class OuterFollower {
-    private static final Logger LOG = LoggerFactory.getLogger(OuterFollower.class);
+
     private static final long RETRY_MILLIS = 500;
 
     /** Each part announces its own final, and the follower is to get the whole one once. */
@@ -125,9 +124,8 @@ final class OuterFollower {
                 locked(this::reportSettled);
                 caller.pause(isAllSent ? 0 : RETRY_MILLIS);
             }
-        } catch (InterruptedException | RuntimeException e) {
-            LOG.debug("A follower of {} must connect again", query.name(), e);
-            end(follower::onDisconnect);
+        } catch (InterruptedException | RuntimeException | StackOverflowError e) {
+            end(caller.reportIfUnexpected(Kind.STREAM, query.name(), e) ? follower::onFailure : follower::onDisconnect);
         }
     }
 
@@ -262,6 +260,11 @@ final class OuterFollower {
         @Override
         public void onDisconnect() {
             end(follower::onDisconnect);
+        }
+
+        @Override
+        public void onFailure() {
+            end(follower::onFailure);
         }
 
         @Override

@@ -172,6 +172,11 @@ public record ReadableQueries(Hub hub, StandingAnswerService standing, ReaderSco
         }
 
         @Override
+        public void onFailure() {
+            next.onFailure();
+        }
+
+        @Override
         public boolean isOpen() {
             return next.isOpen();
         }

@@ -5,10 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.WindowSeries;
 import skycube.hub.Hub;
+import skycube.hub.model.FailureBoundary.Kind;
 import skycube.hub.model.QueryHistories;
 import skycube.hub.model.ReaderBacklog;
 import skycube.outer.ScanLimit;
@@ -20,7 +19,6 @@ import skycube.wire.QueryDefinition;
  * holds the sources' windows until then. It has one thread, at which the queries take turns.
  */
 public final class ReaderFinalsMaker {
-    private static final Logger LOG = LoggerFactory.getLogger(ReaderFinalsMaker.class);
 
     private static final long POLL_MILLIS = 1_000;
 
@@ -85,8 +83,8 @@ public final class ReaderFinalsMaker {
         List<ReaderBacklog> backlogs;
         try {
             backlogs = catalog.get().derivedPeriods().isEmpty() ? List.of() : hub.ask(Hub::readerBacklogs);
-        } catch (RuntimeException e) {
-            LOG.debug("The hub does not serve just now", e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, "the finals of queries over answers", e);
             return false;
         }
         states.keySet()
@@ -98,8 +96,8 @@ public final class ReaderFinalsMaker {
             QueryDefinition query = backlog.period().definition();
             try {
                 hasMore |= takeTurn(backlog, states.computeIfAbsent(query.id(), _ -> new State()));
-            } catch (RuntimeException e) {
-                LOG.debug("The finals of {} are left to its next turn", query.name(), e);
+            } catch (RuntimeException | StackOverflowError e) {
+                hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
             }
         }
         return hasMore;
@@ -165,8 +163,8 @@ public final class ReaderFinalsMaker {
         state.holdRenewedAt = hub.wallMillis();
         try {
             return answers.readsAfter(query, query.windows().window(start));
-        } catch (RuntimeException e) {
-            LOG.debug("{} holds its sources as before", query.name(), e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
             return Map.of();
         }
     }
@@ -184,8 +182,8 @@ public final class ReaderFinalsMaker {
             return e.reason() == UnansweredException.Reason.EXPIRED || e.reason() == UnansweredException.Reason.FAILED
                     ? Attempt.LACKING
                     : Attempt.WAITING;
-        } catch (RuntimeException e) {
-            LOG.debug("A final answer of {} is tried again later", query.name(), e);
+        } catch (RuntimeException | StackOverflowError e) {
+            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
             return Attempt.WAITING;
         }
     }

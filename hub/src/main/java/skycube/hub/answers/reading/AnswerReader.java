@@ -28,6 +28,7 @@ import skycube.hub.links.LinkState;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.FailureBoundary;
 import skycube.wire.QueryDefinition;
 
 /** Finds one window's answer for a reader: in the stored finals, or in the window's {@link PendingAnswer}, which it opens if need be. */
@@ -39,6 +40,7 @@ public final class AnswerReader {
     private final AnswerClock clock;
     private final WatchedPlans watched;
     private final SyncedWindows ledger;
+    private final FailureBoundary failures;
 
     public AnswerReader(
             SharedPlans sharedPlans,
@@ -47,7 +49,9 @@ public final class AnswerReader {
             LinkState links,
             AnswerClock clock,
             WatchedPlans watched,
-            SyncedWindows ledger) {
+            SyncedWindows ledger,
+            FailureBoundary failures) {
+        this.failures = failures;
         this.ledger = ledger;
         this.watched = watched;
         this.clock = clock;
@@ -73,7 +77,8 @@ public final class AnswerReader {
         AnswerProvenance revision = after == null ? null : AnswerProvenance.parse(after);
         noteRead(definition);
         Optional<LiveQueryState> query = sharedPlans.query(definition);
-        query.ifPresent(found -> Subscription.begin(found, finals, follower, from, revision, clock.time()));
+        var guarded = new GuardedFollower(follower, definition.name(), failures);
+        query.ifPresent(found -> Subscription.begin(found, finals, guarded, from, revision, clock.time()));
         return query.isPresent();
     }
 

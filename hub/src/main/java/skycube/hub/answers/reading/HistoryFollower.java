@@ -153,6 +153,11 @@ public final class HistoryFollower {
         }
 
         @Override
+        public void onFailure() {
+            follower.onFailure();
+        }
+
+        @Override
         public boolean isOpen() {
             return !isOver && follower.isOpen();
         }

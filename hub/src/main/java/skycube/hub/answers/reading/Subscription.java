@@ -25,7 +25,7 @@ final class Subscription implements QueryFollower {
     private final LiveQueryState query;
     private final SharedPlan sharedPlan;
     private final FinalAnswerStore finals;
-    private final AnswerFollower follower;
+    private final GuardedFollower follower;
     /** It is shown no window that starts earlier. */
     private final long from;
     /** Of the windows that start by this time, it is not owed those that were final when it came. */
@@ -48,7 +48,7 @@ final class Subscription implements QueryFollower {
     private Subscription(
             LiveQueryState query,
             FinalAnswerStore finals,
-            AnswerFollower follower,
+            GuardedFollower follower,
             OptionalLong from,
             @Nullable AnswerProvenance after,
             long time) {
@@ -69,7 +69,7 @@ final class Subscription implements QueryFollower {
     static void begin(
             LiveQueryState query,
             FinalAnswerStore finals,
-            AnswerFollower follower,
+            GuardedFollower follower,
             OptionalLong from,
             @Nullable AnswerProvenance after,
             long time) {
@@ -92,7 +92,7 @@ final class Subscription implements QueryFollower {
     @Override
     public void publish(AnswerVersion shown) {
         if (!awaitsReplay(shown.answer().window())) {
-            show(shown);
+            follower.run(() -> show(shown));
         }
     }
 
@@ -122,7 +122,7 @@ final class Subscription implements QueryFollower {
     private void showCurrent(PendingAnswer pending) {
         pending.answer().showTo(shown -> {
             if (follower.isOpen()) {
-                show(shown);
+                follower.run(() -> show(shown));
             }
         });
     }
@@ -134,6 +134,10 @@ final class Subscription implements QueryFollower {
 
     @Override
     public boolean serve(Now now) {
+        return follower.test(() -> showWhatIsOwed(now));
+    }
+
+    private boolean showWhatIsOwed(Now now) {
         long settledBefore = unsettled.first();
         for (int shown = 0; hasReleasedFinal() && shown < WINDOWS_AT_ONCE; shown++) {
             showPresent(query.windows().window(withheldFinals.removeFirst()));

@@ -237,6 +237,9 @@ public final class SimulatedHub {
             lostHub.ifPresent(running::declareLost);
             options.accept(running);
             running.onWindowFailure((window, failure) -> onWindowFailure.accept(window, failure));
+            running.failures().listen(failure -> {
+                throw new AssertionError(failure.kind() + " " + failure.subject(), failure.cause());
+            });
         }
 
         @Override
