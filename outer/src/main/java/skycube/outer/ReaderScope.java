@@ -17,6 +17,16 @@ import skycube.wire.QueryDefinition;
 public record ReaderScope(String owner, Optional<String> condition, List<String> lookups, Quota quota) {
     public static final ReaderScope EVERYTHING = new ReaderScope("", Optional.empty(), List.of(), Quota.UNLIMITED);
 
+    /** Whether that owner's queries read only the records of a condition. */
+    public static boolean hasCondition(String owner) {
+        return owner.contains("@");
+    }
+
+    /** Whether one text reads the same records for both owners. */
+    public static boolean readAlike(String owner, String other) {
+        return owner.equals(other) || !(hasCondition(owner) || hasCondition(other));
+    }
+
     public boolean isLimited() {
         return condition.isPresent();
     }

@@ -21,6 +21,7 @@ import skycube.app.CommandFailure;
 import skycube.app.http.Json;
 import skycube.app.queries.QuerySettings;
 import skycube.app.topology.ConfigValueReader;
+import skycube.outer.ReaderScope;
 
 /** Brings the standing queries in line with a folder of definitions. It compares them with one list, and asks the hub only about those that differ. */
 record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun) {
@@ -64,8 +65,9 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         String me = status.path("you").asText();
         var steps = new TreeMap<String, Step>();
         files.forEach((name, file) -> {
-            Outcome outcome =
-                    listed.get(name) instanceof JsonNode query ? compare(file.settings, query, replace) : Outcome.ADDED;
+            Outcome outcome = listed.get(name) instanceof JsonNode query
+                    ? compare(file.settings, me, query, replace)
+                    : Outcome.ADDED;
             String owner = listed.get(name) instanceof JsonNode query ? ownerOf(query) : me;
             if (outcome == Outcome.REPLACED
                     && !owner.equals(me)
@@ -139,7 +141,7 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         return query.get("owner").asText();
     }
 
-    private static Outcome compare(QuerySettings wanted, JsonNode query, boolean replace) {
+    private static Outcome compare(QuerySettings wanted, String me, JsonNode query, boolean replace) {
         ObjectNode definition = Json.object();
         for (String key : QuerySettings.KEYS) {
             definition.set(key, query.get(key));
@@ -152,7 +154,8 @@ record QueryFolderSync(FailoverClient hubs, Terminal terminal, boolean isDryRun)
         wanted.since().stream()
                 .filter(since -> since >= query.get("from").asLong())
                 .forEach(since -> definition.put("since", since));
-        boolean isSame = wanted.equals(QuerySettings.read(ConfigValueReader.root(definition)));
+        boolean isSame = ReaderScope.readAlike(me, ownerOf(query))
+                && wanted.equals(QuerySettings.read(ConfigValueReader.root(definition)));
         if (isSame && !(replace && query.path("has_undecided_replacement").asBoolean())) {
             return Outcome.UNCHANGED;
         }

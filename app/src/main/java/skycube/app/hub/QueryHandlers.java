@@ -27,6 +27,7 @@ import skycube.hub.Hub;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.DeletionResult;
 import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QueryNames;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.RegistrationResult;
@@ -63,6 +64,7 @@ record QueryHandlers(
         Predicate<QueryDefinition> mayReplace = holder -> replaces && mayReplace(grant, holder);
         QueryRequest request = written.withCut(prepare(written, scope, replaces).stored());
         if (isTrue(call, "dry_run")) {
+            requireDistinctSpelling(request.name(), hubCaller.hub());
             new QueryDependencies(hubCaller, standing).check(request, mayReplace);
             Optional<String> refusal = hubCaller.ask((hub, _) -> hub.lackOfRoom(request, mayReplace));
             refusal.ifPresent(detail -> {
@@ -76,6 +78,11 @@ record QueryHandlers(
             when !scope.includes(query.definition()) -> throw new Problem(409, NOT_FREE);
             case RegistrationResult.NameTaken(StandingQuery holder)
             when !scope.includes(holder.definition()) -> throw new Problem(409, NOT_FREE);
+            case RegistrationResult.Registered(StandingQuery query, var _)
+            when !ReaderScope.readAlike(query.definition().owner(), scope.owner()) -> throw ofCustomer(query, replaces);
+            case RegistrationResult.NameTaken(StandingQuery holder)
+            when !ReaderScope.readAlike(holder.definition().owner(), scope.owner()) ->
+                throw ofCustomer(holder, replaces);
             case RegistrationResult.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
             case RegistrationResult.NameTaken(StandingQuery holder)
@@ -92,6 +99,25 @@ record QueryHandlers(
                 throw upgradeUnconfirmed(
                         "queries over answers, replacements, on_demand, keep, lookups, shared, annotations or tolerate_missing");
             case RegistrationResult.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
+        }
+    }
+
+    /** The owner's condition is part of a query's meaning, so an equal text is another query. */
+    private Problem ofCustomer(StandingQuery holder, boolean replaces) {
+        return new Problem(
+                        replaces ? 403 : 409,
+                        "\"%s\" belongs to %s, and reads only the records of that token's condition. Only that token may replace it; choose another name"
+                                .formatted(holder.name(), holder.definition().owner()))
+                .with("existing", json(holder));
+    }
+
+    /** SQL ignores capitals, so such a query would change what {@code answers.NAME} means in others' questions. */
+    private static void requireDistinctSpelling(String name, Hub hub) {
+        List<String> spellings = QueryNames.spellingsOf(name, hub.definitions());
+        if (!spellings.isEmpty() && !spellings.contains(name)) {
+            throw new Problem(
+                    409,
+                    "that name is not free, since another query's differs from it only in capitals; choose another");
         }
     }
 
@@ -122,8 +148,11 @@ record QueryHandlers(
         return new QueryDependencies(hubCaller, standing)
                 .register(
                         request,
-                        hub -> QuotaEnforcer.requireRoomForQuery(
-                                scope, hub.definitions().values()),
+                        hub -> {
+                            requireDistinctSpelling(request.name(), hub);
+                            QuotaEnforcer.requireRoomForQuery(
+                                    scope, hub.definitions().values());
+                        },
                         mayReplace);
     }
 

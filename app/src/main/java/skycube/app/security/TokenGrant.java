@@ -70,7 +70,7 @@ public record TokenGrant(
     }
 
     public static boolean hasCondition(String owner) {
-        return owner.contains("@");
+        return ReaderScope.hasCondition(owner);
     }
 
     public ReaderScope scope() {

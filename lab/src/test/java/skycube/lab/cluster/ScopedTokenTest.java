@@ -188,6 +188,13 @@ class ScopedTokenTest {
     private void checkReplacements(NodeHttpClient shop, NodeHttpClient admin) throws Exception {
         var edited = Map.of("sql", LISTING + " HAVING n > 0", "window", "5s");
 
+        assertThat(put(admin, "plain", LISTING).status())
+                .as("an equal text without the condition")
+                .isEqualTo(409);
+        assertThat(put(shop, "THEIRS", LISTING).status())
+                .as("a name that SQL takes for another")
+                .isEqualTo(409);
+        assertThat(shop.get("/v1/queries/plain/stream?after=junk").status()).isEqualTo(400);
         assertThat(admin.put("/v1/queries/plain?replace=true", edited).status()).isEqualTo(403);
         assertThat(shop.put("/v1/queries/theirs?replace=true", edited).body().toString())
                 .contains("not free")

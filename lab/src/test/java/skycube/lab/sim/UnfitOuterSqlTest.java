@@ -47,10 +47,10 @@ class UnfitOuterSqlTest {
         DerivedResultStore finals = new FinalAnswerStore(new SimulatedHubStore()).derived();
         var batches = new Semaphore(0);
         var sql = new SimulatedSqlClient(TwoHubs.countingAll().world(), TwoHubs.EAST);
-OuterFinalsMaker.start(sql, sql.standing(), finals, () -> {
-                    batches.release();
-                    return catalog;
-                });
+        OuterFinalsMaker.start(sql, sql.standing(), finals, () -> {
+            batches.release();
+            return catalog;
+        });
 
         for (int batch = 0; batch < 2; batch++) {
             finals.announce(1, new Span(0, 5_000));

@@ -23,6 +23,7 @@ import skycube.cube.ViewShape;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.AnswerReply;
+import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.QueryRequest;
 import skycube.hub.model.QuerySuspension;
@@ -220,6 +221,8 @@ class WindowFailureTest {
     @Test
     void aFailureInShowingOneQuerysOpenAnswersStopsNeitherTheHubNorItsFinals() {
         begin(totals -> totals);
+        var reported = new ArrayList<FailureBoundary.Failure>();
+        hubs.hub(EAST).failures().listen(reported::add);
         var failing = new AnswerFollower() {
             @Override
             public void onAnswer(Answer answer) {
@@ -246,7 +249,8 @@ class WindowFailureTest {
 
         hubs.run(30);
 
-        assertThat(failures).containsOnly(spoilt);
+        assertThat(reported).extracting(FailureBoundary.Failure::kind).containsExactly(FailureBoundary.Kind.STREAM);
+        assertThat(failures).isEmpty();
         assertSameFinals(spoilt.start());
     }
 

@@ -16,6 +16,7 @@ import skycube.hub.answers.stored.FinalAnswerStore;
 import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QueryHistory;
+import skycube.hub.model.QueryNames;
 import skycube.hub.model.QueryTimeline;
 import skycube.hub.model.Retention;
 import skycube.hub.model.SlidingPanePolicy;
@@ -86,10 +87,10 @@ public final class AnswersTable implements WindowTable {
     }
 
     private static Optional<TableCatalog.Entry> called(String name, HubThreadCaller hub, ReadableQueries reader) {
-        return reader.hub()
-                .definition(name)
-                .or(() -> onlyOneCalled(name, reader.hub().definitions()))
-                .filter(reader::includes)
+        List<QueryDefinition> alike = QueryNames.spellingsOf(name, reader.hub().definitions()).stream()
+                .flatMap(spelling -> reader.find(spelling).stream())
+                .toList();
+        return meantBy(name, alike, reader.scope())
                 .or(() -> noQueryCalled(name, reader.scope()))
                 .flatMap(query -> of(query, hub, reader));
     }
@@ -103,10 +104,28 @@ public final class AnswersTable implements WindowTable {
         return Optional.empty();
     }
 
-    private static Optional<QueryDefinition> onlyOneCalled(String name, Map<String, QueryDefinition> queries) {
-        List<String> alike =
-                queries.keySet().stream().filter(name::equalsIgnoreCase).toList();
-        return alike.size() == 1 ? Optional.ofNullable(queries.get(alike.getFirst())) : Optional.empty();
+    /**
+     * Names that differ only in capitals are refused, but an earlier release may have added them, or two hubs at once. The exact spelling then decides,
+     * unless it would give a customer's query to another reader in place of some other owner's.
+     */
+    static Optional<QueryDefinition> meantBy(String name, List<QueryDefinition> alike, ReaderScope scope) {
+        if (alike.size() < 2) {
+            return alike.stream().findAny();
+        }
+        return Optional.of(alike.stream()
+                .filter(query -> query.name().equals(name))
+                .filter(query -> query.owner().equals(scope.owner())
+                        || !ReaderScope.hasCondition(query.owner())
+                        || alike.stream().allMatch(other -> other.owner().equals(query.owner())))
+                .findAny()
+                .orElseThrow(() -> new UnansweredException(
+                        UnansweredException.Reason.CONFLICT,
+                        "answers.%s may mean any of the queries %s, since SQL ignores capitals; spell it as the one that is meant, or delete the others"
+                                .formatted(
+                                        name,
+                                        alike.stream()
+                                                .map(query -> query.name() + " of " + query.owner())
+                                                .toList()))));
     }
 
     @Override
