@@ -1,6 +1,6 @@
 # A shield's batch was 400, and a shipper kept its old token
 
-Area: clients and tests.
+Area: the shipper and formats.
 
 **Found** by independent tests of the clients (`inner-requests-are-refused`, `token-change-refuses-shipper`).
 

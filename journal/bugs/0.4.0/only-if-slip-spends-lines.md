@@ -1,6 +1,6 @@
 # A slip in `only_if` passed over every line for good
 
-Area: clients and tests.
+Area: the shipper and formats.
 
 **Found** by an independent test of the clients (`only-if-slip-spends-lines`). With `only_if = ClientRequestSource "eyeball"` the shipper exited with 0, and after the mend no line counted.
 

@@ -1,6 +1,6 @@
 # OTLP's records lost their resource's domain, or their own time
 
-Area: clients and tests.
+Area: the shipper and formats.
 
 **Found** by an independent test of the clients (`otlp-line-loses-resource`).
 

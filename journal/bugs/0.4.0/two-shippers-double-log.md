@@ -1,6 +1,6 @@
 # Two shippers sent one log for good
 
-Area: clients and tests.
+Area: the shipper and formats.
 
 **Found** by an independent test of what the manual admitted (`two-shippers-double-log`). It took an empty log at both starts, or a 503 at their claims.
 

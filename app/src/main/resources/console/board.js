@@ -7,7 +7,7 @@ import {PanelView} from './boardpanel.js';
 import {chartNeed, chartsAllGroups, linesNeed, readyMadeBoard, topNeed, totalNeed} from './boardsql.js';
 import {byId, reveal, show, showCard} from './dom.js';
 import {Feed} from './feed.js';
-import {withFilter} from './investigation.js';
+import {SLICE_MILLIS, withFilter} from './investigation.js';
 
 /** @import {Board, BoardPanel, Need, Time} from './boardsql.js' */
 /** @import {Schema} from './investigation.js' */
@@ -30,14 +30,19 @@ import {withFilter} from './investigation.js';
  */
 
 /** @typedef {Partial<Board> & {added?: BoardPanel[]}} Edits what differs from the saved board. The `added` panels follow its own */
+/** @typedef {{link: BoardLink, saved: Board, board: Board}} BoardState */
 /** @typedef {{schema: Schema, hubTime: () => number, you: string, role: string, isCustomer: boolean}} Reader */
 
 const REDRAW_MILLIS = 500;
 
 /** @type {Reader} */
 let reader;
-/** @type {{link: BoardLink, saved: Board, board: Board, views: PanelView[]} | undefined} */
+/** @type {BoardState & {views: PanelView[]} | undefined} */
 let shown;
+/** @type {BoardState | undefined} what the next change of the open board begins with */
+let opened;
+/** The panels reach at least to this time. An alert can be newer than what the sites have sealed. */
+let reachesTo = 0;
 /** @type {Map<string, Feed>} by their SQL and time */
 const feeds = new Map();
 /** Each change begins with the result of the one before. */
@@ -64,9 +69,10 @@ const timeOf = ({span, from, to}) => ({span, from, to});
 const withEdits = (board, {added = [], ...edits}) =>
   ({...board, ...(edits.span ?? edits.from ?? edits.to) !== undefined && timeOf({}), panels: board.panels.concat(added), ...edits});
 
+const differs = (/** @type {unknown} */ a, /** @type {unknown} */ b) => JSON.stringify(a) !== JSON.stringify(b);
+
 /** @type {(saved: Board, board: Board) => Edits} as few as will do, since they go into a link */
 function editsOf(saved, board) {
-  const differs = (/** @type {unknown} */ a, /** @type {unknown} */ b) => JSON.stringify(a) !== JSON.stringify(b);
   const {title, filters, panels} = board;
   const added = panels.slice(saved.panels.length);
   return {...differs(timeOf(saved), timeOf(board)) && timeOf(board), ...title !== saved.title && {title}, ...differs(saved.filters, filters) && {filters},
@@ -80,7 +86,7 @@ export async function openBoard(wanted) {
   const {signal} = opening = new AbortController();
   const report = (/** @type {Error} */ trouble) => signal.aborted || show('board-trouble', `This board cannot be shown: ${trouble.message}`);
   show('board-title', 'Opening the board…');
-  ['board-trouble', 'panels'].forEach(id => show(id));
+  ['board-trouble', 'board-saved', 'panels'].forEach(id => show(id));
   byId('board-controls').hidden = byId('board-alert').hidden = true;
   listBoards(reader.you, undefined);
   try {
@@ -89,7 +95,10 @@ export async function openBoard(wanted) {
       const stored = await checked(link.name ? await call('GET', pathOf(link)) : readyMadeBoard(reader.schema, reader.isCustomer ? 'region' : 'site'));
       return [stored, link.edited ? await checked(withEdits(stored, link.edited)) : stored];
     }, report, signal);
-    if (!signal.aborted) showBoard(link, saved, board);
+    if (signal.aborted) return;
+    opened = {link, saved, board};
+    reachesTo = link.alert ? Math.ceil(reader.hubTime() / SLICE_MILLIS) * SLICE_MILLIS : 0;
+    showBoard(link, saved, board);
   } catch (trouble) {
     if (!signal.aborted) show('board-title', 'No board');
     report(trouble);
@@ -98,50 +107,79 @@ export async function openBoard(wanted) {
 
 function leave() {
   opening?.abort();
-  shown = undefined;
+  shown = opened = undefined;
   update();
 }
 
 /**
- * @param {(mine: NonNullable<typeof shown>) => Promise<{link?: BoardLink, saved?: Board, board?: Board}>} task
- * @param {string} failure begins the message if it fails
+ * A task is carried out even if its board has been left meanwhile, since it may be a save, or a change that a save is to store.
+ *
+ * @param {(state: BoardState) => Promise<Partial<BoardState>>} task
+ * @param {(trouble: Error, isLeft: boolean) => void} onFailure
  */
-function enqueue(task, failure) {
+function enqueue(task, onFailure) {
   const {signal} = /** @type {AbortController} */ (opening);
+  const state = opened;
   return changing = changing.then(async () => {
-    if (!shown || signal.aborted) return;
-    const {link, saved, board} = {...shown, ...await task(shown)};
+    if (!state) return;
+    const {link, saved, board} = Object.assign(state, await task(state));
     if (!signal.aborted) showBoard(link, saved, board);
-  }).catch(trouble => show('board-trouble', `${failure}: ${trouble.message}`));
+  }).catch(trouble => onFailure(trouble, signal.aborted));
 }
 
 /** @param {(board: Board) => Partial<Board>} edit */
 function change(edit) {
-  return enqueue(async ({board}) => ({board: await checked(withEdits(board, edit(board)))}), 'The board was not changed');
+  show('board-saved');
+  return enqueue(async ({board}) => ({board: await checked(withEdits(board, edit(board)))}),
+    (trouble, isLeft) => isLeft || show('board-trouble', `The board was not changed: ${trouble.message}`));
 }
 
 /** @type {(name: string, title: string) => Promise<void>} */
-function save(name, title) {
-  return enqueue(async ({link, board}) => {
-    const saved = {...board, title};
-    const isOther = name !== link.name || (link.owner ?? reader.you) !== reader.you;
-    const {boards} = await call('GET', '/v1/boards');
-    if (isOther && boards.some(each => each.name === name && each.owner === reader.you) && !confirm(`Replace your board ${name}?`)) return {};
+async function save(name, title) {
+  const warnOfLoss = (/** @type {Event} */ event) => event.preventDefault();
+  addEventListener('beforeunload', warnOfLoss);
+  show('board-saved', 'Saving…');
+  let outcome = '';
+  await enqueue(async state => {
+    const {link, board} = state;
+    const isSame = name === link.name && (link.owner ?? reader.you) === reader.you;
+    // An alert has put its own time, filters and lines in place of the board's.
+    const saved = isSame && link.alert ? {...state.saved, title, panels: board.panels.filter(panel => !isOfAlert(panel, link))} : {...board, title};
+    if (!await mayStore(name, isSame ? state.saved : undefined)) return {};
     await call('PUT', pathOf({name}), saved);
-    return {link: {name}, saved, board: saved};
-  }, 'The board may not be saved');
+    outcome = 'Saved';
+    return {link: {name, ...isSame && {alert: link.alert}}, saved, board: {...board, title}};
+  }, (trouble, isLeft) => (isLeft ? alert : (/** @type {string} */ text) => show('board-trouble', text))(`The board ${name} may not be saved: ${trouble.message}`));
+  show('board-saved', outcome);
+  removeEventListener('beforeunload', warnOfLoss);
 }
+
+/** @type {(name: string, expected: Board | undefined) => Promise<boolean>} it asks before it undoes what was saved or removed elsewhere */
+async function mayStore(name, expected) {
+  const stored = await call('GET', pathOf({name})).catch(trouble => trouble.status === 404 ? undefined : Promise.reject(trouble));
+  if (!expected) return !stored || confirm(`Replace your board ${name}?`);
+  if (!stored) return confirm(`The board ${name} has been removed since you opened it. Save it again?`);
+  return !differs(await checked(stored), expected) || confirm(`The board ${name} has been changed since you opened it. Undo that change, and save yours?`);
+}
+
+/** @type {(panel: BoardPanel, link: BoardLink) => boolean} */
+const isOfAlert = (panel, {alert}) => Boolean(alert?.counted.some(({where}) => where === panel.where));
 
 async function remove() {
   if (!shown || !confirm(`Remove the board ${shown.link.name}, for everyone?`)) return;
   await call('DELETE', pathOf(shown.link)).then(() => openBoard({name: ''}), trouble => show('board-trouble', `The board may not be removed: ${trouble.message}`));
 }
 
-/** @type {(title: string, where: string) => Promise<void>} they take the place of any lines on the board */
+/** @type {(title: string, where: string) => Promise<void>} they take the place of any lines that are not saved with the board */
 async function showLines(title, where) {
   const lines = /** @type {BoardPanel} */ ({title, show: 'lines', ...where && {where}});
-  await change(({panels}) => ({panels: [...panels.filter(panel => panel.show !== 'lines'), lines]}));
-  const view = shown?.views.findLast(each => each.panel.show === 'lines');
+  const areThose = (/** @type {BoardPanel} */ panel) => panel.show === 'lines' && (panel.where ?? '') === where;
+  const own = opened?.saved.panels ?? [];
+  await change(({panels}) => {
+    const kept = panels.filter(panel => panel.show !== 'lines' || own.some(each => !differs(each, panel)));
+    return {panels: kept.some(areThose) ? kept : [...kept, lines]};
+  });
+  const view = shown?.views.findLast(each => areThose(each.panel));
   if (view) reveal(view.element);
 }
 
@@ -179,7 +217,7 @@ function update() {
   const feedOf = (/** @type {Need} */ need) => {
     const key = JSON.stringify([need.sql, time]);
     unneeded.delete(key);
-    const feed = feeds.get(key) ?? new Feed(need, time, reader.hubTime, update);
+    const feed = feeds.get(key) ?? new Feed(need, time, reachesTo, reader.hubTime, update);
     feeds.set(key, feed);
     return feed;
   };

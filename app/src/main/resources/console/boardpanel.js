@@ -34,12 +34,12 @@ export class PanelView {
     this.id = id;
     this.panel = panel;
     this.board = board;
-    const tool = (/** @type {string} */ name, /** @type {string} */ sign, /** @type {string} */ words, /** @type {() => void} */ click) =>
+    const tool = (/** @type {string} */ name, /** @type {string} */ sign, /** @type {string} */ words, /** @type {(event: MouseEvent) => unknown} */ click) =>
       html('button', {id: `${id}-${name}`, class: 'tool', title: words, 'aria-label': `${words}: ${panel.title}`, click}, sign);
     this.element = html('article', {id, class: `panel ${panel.show}-panel`},
       html('div', {class: 'title'}, html('h3', {}, value(panel.title)),
         tool('earlier', '←', 'Move it forward', () => board.onMove(-1, 'earlier')), tool('later', '→', 'Move it back', () => board.onMove(1, 'later')),
-        tool('remove', '✕', 'Remove this panel', board.onRemove)),
+        tool('remove', '✕', 'Remove this panel', event => event.detail < 2 && board.onRemove())),
       panel.show === 'chart'
         ? [html('div', {id: `${id}-chart`, class: 'chart'}), html('p', {id: `${id}-series`, class: 'legend series'}), html('p', {id: `${id}-gaps`, class: 'quiet'})]
         : html('div', {id: `${id}-body`, class: 'body'}),

@@ -29,12 +29,14 @@ export class Feed {
   /**
    * @param {Need} need
    * @param {Time} time
+   * @param {number} reachesTo a current span ends no earlier, even if that takes a wait for the sites' seals
    * @param {() => number} hubTime
    * @param {() => void} onChange
    */
-  constructor(need, time, hubTime, onChange) {
+  constructor(need, time, reachesTo, hubTime, onChange) {
     this.need = need;
     this.time = time;
+    this.reachesTo = reachesTo;
     this.hubTime = hubTime;
     this.onChange = onChange;
     queueMicrotask(() => this.#keepAnswered()); // Its maker must have it before it reports a change.
@@ -51,7 +53,7 @@ export class Feed {
   async #keepAnswered() {
     while (!this.#ending.signal.aborted) {
       // An alert can be newer than what the sites have sealed, so its lines are worth a short wait for the seal.
-      const span = spanOf(this.time, this.hubTime() + (this.need.listsLines ? SEALED_MILLIS : 0));
+      const span = spanOf(this.time, Math.max(this.reachesTo + SEALED_MILLIS, this.hubTime() + (this.need.listsLines ? SEALED_MILLIS : 0)));
       const began = performance.now();
       const hasBegun = span.to > span.from;
       if (!hasBegun) this.#publish({trouble: 'That time has yet to come.'});

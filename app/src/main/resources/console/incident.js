@@ -30,7 +30,8 @@ export async function boardOfAlert(rule, group, since, {schema, hubTime}) {
   const window = newest ?? windowAt(rule, since);
   const {where, filters, counted, unfiltered} = recordsBehind(plan, schema, {group, search: '', rows: []});
   const end = newest ? hubTime() - SEALED_MILLIS : window.end;
-  const linesOf = (/** @type {string} */ label) => ({label, where: [where, label].filter(Boolean).map(each => `(${each})`).join(' AND ')});
+  const inWindow = `ts >= epoch_ms(${window.start}) AND ts < epoch_ms(${window.end})`;
+  const linesOf = (/** @type {string} */ label) => ({label, where: [where, label, inWindow].filter(Boolean).map(each => `(${each})`).join(' AND ')});
   return {
     name: rule.alert.annotations?.board ?? '',
     owner: rule.owner,
@@ -57,10 +58,11 @@ async function newestWindowOf(rule, plan, group, now) {
  */
 function choosingTraffic(where, schema) {
   const bare = where.replace(/'[^']*'/g, text => ' '.repeat(text.length));
-  const depthAt = (/** @type {number} */ place) => bare.slice(0, place).split(/[([]/).length - bare.slice(0, place).split(/[)\]]/).length;
-  const outermost = (/** @type {RegExp} */ word) => [...bare.matchAll(word)].map(found => found.index).filter(place => depthAt(place) === 0);
-  if (outermost(/\b(or|between|case)\b|--|\/\*/gi).length > 0) return [where];
-  const ands = outermost(/\band\b/gi);
+  const depthAt = (/** @type {number} */ place) => bare.slice(0, place).split(/[([]|\bcase\b/i).length - bare.slice(0, place).split(/[)\]]|\bend\b/i).length;
+  const outermost = (/** @type {RegExp} */ word) => [...bare.matchAll(word)].filter(found => depthAt(found.index) === 0);
+  const isOneTerm = outermost(/\bor\b/gi).length > 0 || /--|\/\*/.test(bare);
+  const ands = isOneTerm ? [] : outermost(/\b(and|between)\b/gi)
+    .filter(([word], place, all) => /and/i.test(word) && !/between/i.test(all[place - 1]?.[0] ?? '')).map(found => found.index);
   const isOutcome = (/** @type {string} */ term) => term.toLowerCase().split(/\W+/).some(word => /^status(_class)?$/.test(word) || schema.measures.includes(word));
   return [0, ...ands.map(place => place + 'and'.length)].flatMap((start, place) =>
     isOutcome(bare.slice(start, ands[place])) ? [] : where.slice(start, ands[place]).trim() || []);
