@@ -19,6 +19,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.RegistrationResult;
 import skycube.lab.sim.world.TestHooks;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.AlertRule;
 
@@ -73,8 +74,22 @@ class EditedQueriesTest implements AlertingHub.Witness {
         hubs.runUntil(61);
         put(TwoHubs.COUNT, 25);
         put(TwoHubs.COUNT, 20);
-        hubs.runUntil(150);
+        assertTableCountsEachRecordOnce();
+    }
 
+    @Test
+    @Slow
+    @KnownBug("An edit of a rule's slide can count some time twice in its table")
+    void aRulesWindowsOfANewLengthDoNotOverlapItsOldOnes() throws InterruptedException {
+        putRule(TwoHubs.COUNT + " HAVING n > 0", 20, 20, 0, "page");
+        hubs.runUntil(41);
+        putRule(TwoHubs.COUNT + " HAVING n > 0", 5, 5, 0, "page");
+
+        assertTableCountsEachRecordOnce();
+    }
+
+    private void assertTableCountsEachRecordOnce() throws InterruptedException {
+        hubs.runUntil(150);
         var west = new SimulatedSqlClient(hubs.world(), WEST);
         var span = new Span(at(20), at(140));
         assertThat(west.askOnce("SELECT sum(n)::BIGINT FROM answers.q", span)
