@@ -90,6 +90,9 @@ class ExpiredSourcesTest {
                 "WITH u(t, n) AS (SELECT window_start, n FROM answers.usage) SELECT sum(n) FROM u WHERE t >= X",
                 "WITH p AS (SELECT X AS lo) SELECT sum(n) FROM p, answers.usage WHERE window_start >= lo",
                 "SELECT sum(n) FROM answers.usage u(t) WHERE t >= X",
+                "SELECT sum(n) FROM answers.usage WHERE strftime(window_start, '%Y-%m-%d %H') >= strftime(X, '%Y-%m-%d %H')",
+                "SELECT sum(CASE WHEN window_end > X THEN n END) FROM answers.usage",
+                "SELECT sum(n) FROM (FROM answers.usage QUALIFY max(window_start) OVER (PARTITION BY window_start) >= X)",
                 "SELECT sum(n) FROM answers.usage WHERE window_start >= X AND n > 0 OR window_start >= X AND n < 0",
                 "SELECT sum(n) FROM answers.usage WHERE window_start >= (SELECT X)",
                 "SELECT sum(n) FROM answers.usage WHERE NOT epoch(window_start) < epoch(X)",
@@ -111,6 +114,9 @@ class ExpiredSourcesTest {
         for (String condition : List.of(
                 "minute(window_start) = 0",
                 "window_start < now()",
+                "list_filter([1, 2], x -> x > 1) = [2] AND domain LIKE 'd%' AND n IN (SELECT n FROM answers.usage)",
+                "window_start IN (SELECT DISTINCT window_start FROM answers.usage) AND {'t': window_end}.t IS NOT NULL",
+                "strftime(window_start, '%H') NOT IN ('25', '26') AND CASE WHEN n > 0 THEN true END",
                 "n / epoch(window_end - window_start) > 0",
                 "window_start <= (SELECT max(window_start) FROM answers.usage)")) {
             assertThat(totalOf(askUntil(6 * HOUR, "SELECT sum(n) FROM answers.usage WHERE " + condition)))

@@ -44,7 +44,9 @@ final class WindowTimeTestFinder {
     private static final String OF_A_TIME = "_of_a_time";
 
     private static final int MAX_CONDITIONS = 64;
-    private static final int MAX_NAMES_SPELLED_OUT = 10_000;
+
+    /** Names that stand for each other can double an expression many times. */
+    private static final int MAX_NODES_SPELLED_OUT = 100_000;
 
     private final DuckDbSyntaxService syntax;
     private final TableName table;
@@ -54,7 +56,7 @@ final class WindowTimeTestFinder {
 
     private final Set<String> beingSpelled = new HashSet<>();
     private final Set<String> conditions = new LinkedHashSet<>();
-    private int namesSpelledOut;
+    private int nodesSpelledOut;
     private boolean hasOthers;
 
     WindowTimeTestFinder(DuckDbSyntaxService syntax, TableName table) {
@@ -131,6 +133,9 @@ final class WindowTimeTestFinder {
     }
 
     private @Nullable JsonNode spelling(JsonNode node) {
+        if (Trees.isExpression(node) && ++nodesSpelledOut > MAX_NODES_SPELLED_OUT) {
+            return columnRef(OF_A_TIME);
+        }
         if (!Trees.isExpression(node) || Constant.isConstant(node)) {
             return null;
         }
@@ -162,9 +167,7 @@ final class WindowTimeTestFinder {
     }
 
     private JsonNode meaningOf(String name) {
-        if (++namesSpelledOut > MAX_NAMES_SPELLED_OUT) {
-            return columnRef(OF_A_TIME);
-        }
+
         if (!meanings.containsKey(name) || !beingSpelled.add(name)) {
             return columnRef(Set.of(START, END, OF_A_TIME).contains(name) ? name : OTHER);
         }
