@@ -14,7 +14,8 @@ import skycube.wire.FreshnessBudget;
 
 /**
  * Says whether a hub may serve: not before it has caught up after a start, nor while it stands still or catches up after a
- * pause. Only the hub's thread changes it.
+ * pause. A long turn in which the hub's thread computes is no pause: the hub answers nothing meanwhile, but keeps its links and all
+ * its work. Only the hub's thread changes it, unless a method says otherwise.
  */
 final class Readiness {
 
@@ -34,8 +35,11 @@ final class Readiness {
     private volatile Optional<String> waitingFor = Optional.of("starting");
     private boolean hasServed;
     private boolean isMarkedCurrent;
-    /** When the hub was last seen to run. */
+    /** When the hub's thread last came here. */
     private volatile Now ranAt;
+
+    /** Up to this time it has since been seen to compute, without a pause. */
+    private volatile Now busyAt;
 
     private volatile boolean isCatchingUpAfterPause;
     private volatile boolean isBehindOnSlowDisk;
@@ -56,6 +60,7 @@ final class Readiness {
         this.voting = voting;
         this.fleetManager = fleetManager;
         ranAt = start;
+        busyAt = start;
         catchUp = new CatchUpTracker(
                 links,
                 fleetManager,
@@ -115,11 +120,14 @@ final class Readiness {
      * before {@link #waitingFor}, since a request can come before the first poll after a pause.
      */
     boolean noticePause(Now time) {
-        boolean wasPaused = hasServed && isStalled(time);
+        Now aliveAt = aliveAt();
+        boolean wasPaused = hasServed && isLongAfter(aliveAt, time);
         if (wasPaused) {
-            LOG.warn("This hub has not run for {} ms, and catches up before it answers again", millisSinceRun(time));
+            LOG.warn(
+                    "This hub has not run for {} ms, and catches up before it answers again",
+                    millisBetween(aliveAt, time));
             links.onResumed(time);
-            if (millisSinceRun(time) - time.since(ranAt.elapsed()) > CLOCK_JITTER_MILLIS) {
+            if (millisBetween(aliveAt, time) - time.since(aliveAt.elapsed()) > CLOCK_JITTER_MILLIS) {
                 links.onElapsedTimeLost(time);
             }
             answers.onResumed();
@@ -135,12 +143,30 @@ final class Readiness {
 
     /** Whether the hub's thread has stood still for so long that its answers may be stale. Any thread may ask. */
     boolean isStalled(Now time) {
-        return millisSinceRun(time) > FreshnessBudget.HUB_PAUSE_MILLIS;
+        return isLongAfter(ranAt, time);
+    }
+
+    /** Another thread has seen that the hub's is computing. That does not make up for a pause which came before. */
+    void onStillBusy(Now time) {
+        Now aliveAt = aliveAt();
+        boolean hasLostTime = millisBetween(aliveAt, time) - time.since(aliveAt.elapsed()) > CLOCK_JITTER_MILLIS;
+        if (!isLongAfter(aliveAt, time) && !hasLostTime) {
+            busyAt = time;
+        }
+    }
+
+    private Now aliveAt() {
+        Now busy = busyAt;
+        Now ran = ranAt;
+        return busy.elapsed() > ran.elapsed() ? busy : ran;
+    }
+
+    private static boolean isLongAfter(Now last, Now time) {
+        return millisBetween(last, time) > FreshnessBudget.HUB_PAUSE_MILLIS;
     }
 
     /** Elapsed time stands still while a machine is suspended. A clock that is set forward looks the same, and costs a catch-up. */
-    private long millisSinceRun(Now time) {
-        Now last = ranAt;
+    private static long millisBetween(Now last, Now time) {
         return Math.max(time.since(last.elapsed()), time.wall() - last.wall());
     }
 

@@ -16,7 +16,6 @@ public final class BulkBytesTracker {
     private final List<Sent> inFlight = new ArrayList<>();
     private long sentBytes;
     private long takenBytes;
-    private long takenAt = Now.LONG_AGO;
 
     public BulkBytesTracker(LinkControl budget) {
         this.budget = budget;
@@ -29,21 +28,16 @@ public final class BulkBytesTracker {
         }
     }
 
-    public void onTaken(Taken taken, Now now) {
+    public void onTaken(Taken taken, Moment arrival) {
         takenBytes = taken.bytes();
-        takenAt = now.elapsed();
         while (!inFlight.isEmpty() && inFlight.getFirst().upToBytes <= takenBytes) {
-            LinkControl.Flight flight = inFlight.removeFirst().flight.without(taken.waitedMillis());
-            inFlight.replaceAll(later -> new Sent(
-                    later.at, later.upToBytes, later.flight.given(flight, now.elapsed() - taken.waitedMillis())));
-            budget.onDelivered(flight, now);
-        }
-    }
-
-    /** Lets the budget draw its conclusions from a message that is overdue. */
-    public void noteWait(Now now) {
-        if (!inFlight.isEmpty()) {
-            budget.onWaiting(inFlight.getFirst().flight, now);
+            Sent sent = inFlight.removeFirst();
+            if (sent.upToBytes == takenBytes) {
+                budget.onDelivered(sent.flight, arrival.minus(taken.waitedMillis(), 0));
+            } else {
+                budget.onAbandoned(
+                        sent.flight); // Only the last one's wait is told, and its sample has the others' bytes.
+            }
         }
     }
 
@@ -54,16 +48,6 @@ public final class BulkBytesTracker {
     /** How long ago the oldest message was sent that still takes room in the budget, or 0. */
     public long oldestMillis(Now now) {
         return inFlight.isEmpty() ? 0 : now.since(inFlight.getFirst().at);
-    }
-
-    /** How long the other end has confirmed nothing, although messages take room in the budget. */
-    public long stalledMillis(Now now) {
-        return Math.min(oldestMillis(now), now.since(takenAt));
-    }
-
-    /** Whether some messages are unconfirmed although they take no room in the budget. */
-    public boolean hasAbandoned() {
-        return inFlight.isEmpty() && unconfirmedBytes() > 0;
     }
 
     /** Gives the room of all unconfirmed messages back to the budget. */

@@ -1,5 +1,7 @@
 package skycube.wire;
 
+import skycube.cube.Now;
+
 /** An ordered, reliable stream of messages to one authenticated peer, until it closes. No call blocks. */
 public interface Connection {
     /** The name of the hub or the site (not of its node) at the other end, as its certificate proves. */
@@ -18,9 +20,17 @@ public interface Connection {
     long heardAt();
 
     /** When the message arrived that the endpoint is being handed. Later bytes may have been heard while it waited. */
-    default long messageArrivedAt() {
-        return heardAt();
+    default Moment messageArrival() {
+        return Moment.exactly(heardAt());
     }
+
+    /** When the messages of the last turn that sent any were handed to the socket. It is {@link Now#LONG_AGO} if they leave at once. */
+    default long flushedAt() {
+        return Now.LONG_AGO;
+    }
+
+    /** From now on the peer gets {@link ArrivalReceipts}, and pulses for as long as this end's thread is busy. */
+    default void sendReceipts() {}
 
     interface Dialer {
         /** Returns at once. What is sent waits for the handshake, and a failure shows as {@code onClose}. */

@@ -24,6 +24,9 @@ public interface Endpoint {
         return false;
     }
 
+    /** The endpoint's thread is still computing in one long turn. Unlike the other calls, this comes from another thread. */
+    default void onStillBusy(Now now) {}
+
     /** Whether the next poll should come at once. */
     default boolean hasWork() {
         return false;

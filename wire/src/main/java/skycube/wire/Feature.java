@@ -85,6 +85,9 @@ public enum Feature {
     /** The hubs tell each other what their orders and tails have cost, by {@link PeerMessage.LinkBytes}. */
     LINK_BYTES(10),
 
+    /** A hub tells a site that its frames and pages have arrived, by {@link SessionMessage.Arrived}, before it has stored them. */
+    ARRIVAL_RECEIPTS(11),
+
     /** A hub may put a {@link Bundle} into the catalog. */
     BUNDLES(10);
 

@@ -13,7 +13,7 @@ package skycube.wire;
  *
  * detour
  * the site finds that its hub is silent                 4 s     HUB_SILENCE
- * the same, if that hub is busy computing               5 s     HUB_PAUSE
+ * the site finds that its hub keeps a frame unstored    3 s     HUB_HOLD
  * the hub finds that the site can no longer send        7.5 s   SENDER_SILENCE
  * the site finds that the relay lags                    3 s     RELAY_LAG
  * </pre>
@@ -52,7 +52,10 @@ public final class FreshnessBudget {
     /** A site turns to the other hub when its own has been silent for this long. */
     public static final long HUB_SILENCE_MILLIS = 4_000;
 
-    /** A hub whose turns are further apart than this has not run, and catches up before it answers again. */
+    /** A site turns to the other hub when its own has kept a frame for this long, and the other is prompt. */
+    public static final long HUB_HOLD_MILLIS = 3_000;
+
+    /** A hub answers nothing once a turn has taken this long. If it has not computed for this long, it catches up before it answers again. */
     public static final long HUB_PAUSE_MILLIS = 5_000;
 
     /** A site sends to both hubs when the relay between them is this far behind. */

@@ -12,10 +12,9 @@ import skycube.cube.Now;
  * and the sample is its rate. If it was shorter, the link is at least that fast. A full window therefore grows while
  * the link has room and shrinks when it has not, with no separate probing: backfill is the probe.
  *
- * <p>An end at which messages wait is short of CPU, and also has pauses that it cannot measure. Those look like a queue, and
- * would make a small message show a very thin link. So a sample lowers the rate only if it is {@linkplain #TELLING_BYTES large}
- * or later than a {@linkplain #pauseMillis likely pause}, and the window always has room for such a sample. Otherwise a low
- * estimate would keep the messages small, and they would keep it low.
+ * <p>The time of a delivery is a {@link Moment}, since a process that stood still cannot tell when a message reached it. The rate falls
+ * only if the link was slow even by the earliest time, and rises only to what it has carried even by the latest. Where a rate under
+ * {@link #THIN_RATE} is in doubt, it doubles, until messages are large enough to tell.
  */
 public final class LinkCongestionController implements LinkControl {
     private static final long QUEUE_MILLIS = 200;
@@ -32,9 +31,6 @@ public final class LinkCongestionController implements LinkControl {
     private static final double THIN_RATE = 250_000;
     /** The delay of a smaller message says more about the far end's disk than about the link. */
     private static final long SMALL_BYTES = 8_000;
-    /** Less than this crosses a link of {@link #THIN_RATE} within the allowed queue. */
-    private static final long TELLING_BYTES = 50_000;
-
     /** No garbage collection stops either end for this long. */
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
@@ -43,7 +39,6 @@ public final class LinkCongestionController implements LinkControl {
 
     private static final long PROOF_MILLIS = 2_000;
     private static final double FADE_MILLIS = 90_000;
-    private static final double PAUSE_FADE_MILLIS = 30_000;
 
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
@@ -63,10 +58,8 @@ public final class LinkCongestionController implements LinkControl {
     private double usualBytes;
 
     private long usualAt;
-    /** Twice the longest that a message has lately waited at either end. */
-    private double pauseMillis;
-
-    private long acknowledgedAt;
+    /** Nothing that is in flight began to cross before this time. */
+    private long inFlightSince;
 
     @Override
     public long bytesPerSecond() {
@@ -82,8 +75,7 @@ public final class LinkCongestionController implements LinkControl {
     public boolean hasRoom() {
         // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
         double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
-        double leastWindow = Math.min(TELLING_BYTES, Math.max(LEAST_RATE, trusted) * pauseMillis / 1_000);
-        return inFlight < Math.max(leastWindow, trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000)
+        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000
                 && inFlight < Math.max(FIRST_BURST_BYTES, 2 * provenBytes);
     }
 
@@ -96,49 +88,40 @@ public final class LinkCongestionController implements LinkControl {
     @Override
     public Flight onSent(long bytes, Now now) {
         provenBytes = now.since(provenAt) > PROOF_MILLIS ? 0 : provenBytes;
+        inFlightSince = inFlight == 0 ? now.elapsed() : inFlightSince;
         inFlight += bytes;
-        return new Flight(bytes, inFlight - bytes, now.elapsed());
+        return new Flight(bytes, inFlight - bytes, inFlightSince, now.elapsed());
     }
 
     @Override
-    public void onDelivered(Flight flight, Now now) {
+    public void onDelivered(Flight flight, Moment confirmed) {
         inFlight -= flight.bytes();
-        long millis = Math.max(1, now.since(flight.sentAt()));
+        long leastMillis = Math.max(1, confirmed.earliest() - flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
         if (2 * bytes >= provenBytes) {
             provenBytes = bytes;
-            provenAt = now.elapsed();
+            provenAt = confirmed.latest();
         }
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
-        roundTripMillis = Math.min(millis, roundTripMillis + (bytes < SMALL_BYTES ? 10 : 0));
-        long queued = millis - roundTripMillis;
-        onAcknowledged(flight, queued, now);
-        double sample = sampleOf(flight, now);
-        if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
-            raiseTo(sample);
-            usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
-            usualAt = now.elapsed();
-            slowSamples = bytes >= SMALL_BYTES ? 0 : slowSamples;
-        } else if (bytes >= (queued > pauseMillis ? Math.min(SMALL_BYTES, rate / 2) : TELLING_BYTES)) {
-            onSlow(sample, flight, now);
-        }
-    }
-
-    @Override
-    public void onDeliveredLate(Flight flight, Now now) {
-        if (now.since(flight.sentAt()) <= roundTripMillis + QUEUE_MILLIS) {
-            onDelivered(flight, now);
-        } else {
-            inFlight -= flight.bytes();
-            onAcknowledged(flight, now.since(flight.sentAt()) - roundTripMillis, now);
-            // Or a rate that has once fallen would stay down for as long as this end is busy.
-            raiseTo(sampleOf(flight, now));
+        long drifted = Math.clamp(leastMillis, roundTripMillis, roundTripMillis + (bytes < SMALL_BYTES ? 10 : 0));
+        roundTripMillis = Math.clamp(confirmed.latest() - flight.sentAt(), 1, drifted);
+        inFlightSince = Math.max(inFlightSince, confirmed.earliest() - roundTripMillis);
+        boolean hasQueued = leastMillis - roundTripMillis > QUEUE_MILLIS;
+        rate = hasQueued ? rate : Math.max(rate, rateBeforeWaiting);
+        rateBeforeWaiting = 0;
+        // A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's.
+        double sample =
+                flight.bytesAhead() == 0 ? carried(flight, confirmed.earliest()) : bytes * 1_000.0 / leastMillis;
+        if (!hasQueued || sample >= SLACK * rate) {
+            onTimely(flight, confirmed);
+        } else if (bytes >= Math.min(SMALL_BYTES, rate / 2)) {
+            onSlow(sample, flight, confirmed.earliest());
         }
     }
 
     /**
      * The oldest message on a live connection is still not acknowledged. The link may be slow, and waiting for the proof
-     * would queue a minute of frames behind it. If the hub was only busy, its acknowledgement says so.
+     * would queue a minute of frames behind it. If one end only stood still, the message's times will say so.
      */
     @Override
     public void onWaiting(Flight flight, Now now) {
@@ -150,36 +133,34 @@ public final class LinkCongestionController implements LinkControl {
         }
     }
 
-    private void onAcknowledged(Flight flight, long queuedMillis, Now now) {
-        double faded = pauseMillis / (1 + now.since(acknowledgedAt) / PAUSE_FADE_MILLIS);
-        pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(faded, 2.0 * flight.waitedMillis()));
-        acknowledgedAt = now.elapsed();
-        rate = queuedMillis <= Math.max(QUEUE_MILLIS, pauseMillis) ? Math.max(rate, rateBeforeWaiting) : rate;
-        rateBeforeWaiting = 0;
+    private void onTimely(Flight flight, Moment confirmed) {
+        double proven = Math.min(carried(flight, confirmed.latest()), Math.max(2 * rate, THIN_RATE));
+        double possible = Math.min(carried(flight, confirmed.earliest()), Math.min(2 * rate, THIN_RATE));
+        rate = Math.max(rate, Math.max(proven, possible));
+        usualBytes =
+                Math.max(flight.bytes(), usualBytes / (1 + Math.max(0, confirmed.latest() - usualAt) / FADE_MILLIS));
+        usualAt = confirmed.latest();
+        slowSamples = flight.bytes() + flight.bytesAhead() >= SMALL_BYTES ? 0 : slowSamples;
     }
 
-    private void raiseTo(double sample) {
-        rate = Math.clamp(sample, rate, Math.max(2 * rate, THIN_RATE));
-    }
-
-    /** A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's. */
-    private double sampleOf(Flight flight, Now now) {
-        long millis = Math.max(1, now.since(flight.sentAt()));
+    /** The least rate at which the message and those ahead of it can be confirmed at that time. */
+    private double carried(Flight flight, long confirmedAt) {
+        long since = flight.bytesAhead() == 0 ? flight.sentAt() : flight.aheadSince();
         return (flight.bytes() + flight.bytesAhead())
                 * 1_000.0
-                / (flight.bytesAhead() == 0 ? Math.max(millis - roundTripMillis, QUEUE_MILLIS / 4) : millis);
+                / Math.max(confirmedAt - since - roundTripMillis, QUEUE_MILLIS / 4);
     }
 
     /**
      * One late acknowledgement may be a pause at either end, and would blur answers for nothing. So the rate falls only
      * to the best of the last few samples, and acknowledgements that come in one clump count as one.
      */
-    private void onSlow(double sample, Flight flight, Now now) {
-        boolean sameClump = slowSamples > 0 && now.since(slowAt) < QUEUE_MILLIS / 4 && flight.sentAt() < slowAt;
+    private void onSlow(double sample, Flight flight, long confirmedAt) {
+        boolean sameClump = slowSamples > 0 && confirmedAt - slowAt < QUEUE_MILLIS / 4 && flight.sentAt() < slowAt;
         int slot = (sameClump ? slowSamples - 1 : slowSamples++) % lateRates.length;
         lateRates[slot] = sameClump ? Math.max(lateRates[slot], sample) : sample;
-        slowAt = sameClump ? slowAt : now.elapsed();
-        if (slowSamples == 2 && now.since(flight.sentAt()) > LONGEST_PAUSE_MILLIS) {
+        slowAt = sameClump ? slowAt : confirmedAt;
+        if (slowSamples == 2 && confirmedAt - flight.sentAt() > LONGEST_PAUSE_MILLIS) {
             // A third sample would be a frame of the old size, which on such a link takes many seconds.
             lateRates[slowSamples++] = sample;
         }

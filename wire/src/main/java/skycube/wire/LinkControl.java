@@ -10,24 +10,13 @@ public interface LinkControl {
     /**
      * One message on its way.
      *
-     * @param waitedMillis the time that it is known to have spent at either end, by which {@code sentAt} has been moved
+     * @param bytesAhead what was unconfirmed when it was sent
+     * @param aheadSince none of that began to cross before this time
      */
-    record Flight(long bytes, long bytesAhead, long sentAt, long waitedMillis) {
-        public Flight(long bytes, long bytesAhead, long sentAt) {
-            this(bytes, bytesAhead, sentAt, 0);
-        }
-
-        /** An earlier message would have been acknowledged by then, had it not waited. If this one left later, it was not behind it. */
-        public Flight given(Flight earlier, long crossedAt) {
-            return sentAt < crossedAt
-                    ? this
-                    : new Flight(bytes, Math.max(0, bytesAhead - earlier.bytes), sentAt, waitedMillis);
-        }
-
-        /** As if it had left that much later, because it spent that time waiting at one end. */
-        public Flight without(long millis) {
-            long waited = Math.max(0, millis);
-            return new Flight(bytes, bytesAhead, sentAt + waited, waitedMillis + waited);
+    record Flight(long bytes, long bytesAhead, long aheadSince, long sentAt) {
+        /** The same for a message that left only at that time, if that is later. */
+        public Flight sentNoSoonerThan(long time) {
+            return new Flight(bytes, bytesAhead, aheadSince, Math.max(sentAt, time));
         }
     }
 
@@ -49,16 +38,12 @@ public interface LinkControl {
 
     Flight onSent(long bytes, Now now);
 
-    void onDelivered(Flight flight, Now now);
-
-    /** As {@link #onDelivered}, but the news may have lain unread, so the link is at least as fast as it seems. */
-    default void onDeliveredLate(Flight flight, Now now) {
-        onDelivered(flight, now);
-    }
+    /** @param confirmed when the news of its arrival would have come, had neither end kept it waiting */
+    void onDelivered(Flight flight, Moment confirmed);
 
     /** Is told again and again of the oldest message on each live connection. */
     void onWaiting(Flight flight, Now now);
 
-    /** The message went down with its connection, which says nothing of the link's rate. */
+    /** The message no longer takes room, and says nothing of the link's rate. It may have gone down with its connection. */
     void onAbandoned(Flight flight);
 }

@@ -60,6 +60,11 @@ public final class MessageCodec {
         return decode(bytes, tag == RELAYED ? MessageFormat.MAX_OTHER_BYTES : maxBytes);
     }
 
+    /** Whether those bytes have the tag of that type. The rest of them is not read. */
+    static boolean isOfType(byte[] bytes, Class<? extends Message> type) {
+        return bytes.length > 0 && BY_TAG.get(Byte.toUnsignedInt(bytes[0])) == BY_TYPE.get(type);
+    }
+
     static void write(Message message, ByteWriter out) {
         Objects.requireNonNull(BY_TYPE.get(message.getClass())).write(message, out);
     }

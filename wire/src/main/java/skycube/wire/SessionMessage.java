@@ -38,6 +38,20 @@ public sealed interface SessionMessage extends Message {
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements SessionMessage {}
 
+    /**
+     * From a hub to a site: so many frames and pages of tails have arrived on this connection. See {@link ArrivalReceipts}.
+     *
+     * @param waits of the last of those, which no earlier receipt has told of
+     */
+    record Arrived(long count, List<Wait> waits) implements SessionMessage {}
+
+    /**
+     * How long a message had been at the receiver when its receipt left.
+     *
+     * @param doubtMillis it may have been there this much longer, since the process stood still before it read the message
+     */
+    record Wait(long millis, long doubtMillis) {}
+
     /** From a hub, right after its {@link Hello} and then every few seconds. See {@link PeerClockTranslator}. */
     record ElapsedTime(long millis) implements SessionMessage {}
 

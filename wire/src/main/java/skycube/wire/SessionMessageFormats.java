@@ -5,6 +5,7 @@ import static skycube.wire.MessageFormat.format;
 import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.wire.SessionMessage.Arrived;
 import skycube.wire.SessionMessage.ElapsedTime;
 import skycube.wire.SessionMessage.Hello;
 import skycube.wire.SessionMessage.Nodes;
@@ -27,6 +28,7 @@ final class SessionMessageFormats {
             format(35, Padding.class, (m, out) -> out.bytes(m.bytes()), in -> new Padding(in.bytes()))
                     .fromSiteUpTo(Integer.MAX_VALUE),
             format(36, PaddingHeard.class, (_, _) -> {}, _ -> new PaddingHeard()),
+            format(37, Arrived.class, SessionMessageFormats::writeArrived, SessionMessageFormats::readArrived),
             format(72, OtherHub.class, (m, out) -> out.flag(m.isReached()), in -> new OtherHub(in.flag())),
             format(
                     NODES,
@@ -35,6 +37,17 @@ final class SessionMessageFormats {
                     in -> new Nodes(in.list(MAX_NODES, () -> NodeInfo.read(in)), in.list(MAX_NODES, in::text))));
 
     private SessionMessageFormats() {}
+
+    private static void writeArrived(Arrived arrived, ByteWriter out) {
+        out.varint(arrived.count())
+                .list(arrived.waits(), wait -> out.varint(wait.millis()).varint(wait.doubtMillis()));
+    }
+
+    private static Arrived readArrived(ByteReader in) {
+        return new Arrived(
+                in.varint(),
+                in.list(() -> new SessionMessage.Wait(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE))));
+    }
 
     private static void writeHello(Hello hello, ByteWriter out) {
         out.varint(hello.versions().newest())

@@ -28,7 +28,7 @@ final class LinkCongestionControllerTest {
 
         Link(long roundTripMillis) {
             this.roundTripMillis = roundTripMillis;
-            congestion.onDelivered(congestion.onSent(20, new Now(-roundTripMillis, 0)), new Now(0, 0));
+            congestion.onDelivered(congestion.onSent(20, new Now(-roundTripMillis, 0)), Moment.exactly(0));
         }
 
         /** Returns the share of the link that was used. */
@@ -38,7 +38,7 @@ final class LinkCongestionControllerTest {
             for (long end = now + 1_000L * seconds; now < end; now += 10) {
                 while (!packets.isEmpty() && packets.element().acknowledgedAt <= now) {
                     delivered += packets.element().flight.bytes();
-                    congestion.onDelivered(packets.remove().flight, new Now(now, 0));
+                    congestion.onDelivered(packets.remove().flight, Moment.exactly(now));
                 }
                 while (congestion.hasRoom()) {
                     long bytes =
@@ -59,10 +59,24 @@ final class LinkCongestionControllerTest {
         long firstRate = congestion.bytesPerSecond();
 
         for (long now = 0; now < 50_000; now += 5_000) {
-            congestion.onDelivered(congestion.onSent(10_000, new Now(now, 0)).without(1_000), new Now(now + 2_000, 0));
+            congestion.onDelivered(congestion.onSent(10_000, new Now(now, 0)), new Moment(now, now + 2_000));
         }
 
         assertThat(congestion.bytesPerSecond()).isEqualTo(firstRate);
+    }
+
+    @Test
+    void aSmallMessageThatLeavesJustBeforeALargeOneIsConfirmedDoesNotRaiseTheRateBeyondTheLinks() {
+        LinkCongestionController congestion = new Link(2).congestion;
+
+        for (long now = 0; now < 20_000; now += 1_000) {
+            LinkControl.Flight large = congestion.onSent(USUAL_RATE / 5, new Now(now, 0));
+            LinkControl.Flight small = congestion.onSent(100, new Now(now + 201, 0));
+            congestion.onDelivered(large, Moment.exactly(now + 202));
+            congestion.onDelivered(small, Moment.exactly(now + 203));
+        }
+
+        assertThat(congestion.bytesPerSecond()).isBetween(USUAL_RATE * 9 / 10, USUAL_RATE * 11 / 10);
     }
 
     @Test
@@ -74,7 +88,7 @@ final class LinkCongestionControllerTest {
 
         for (long now = link.now; now < link.now + 10_000; now += 1_000) {
             LinkControl.Flight flight = link.congestion.onSent(link.congestion.bytesPerSecond() / 2, new Now(now, 0));
-            link.congestion.onDeliveredLate(flight, new Now(now + 400, 0));
+            link.congestion.onDelivered(flight, new Moment(now, now + 900));
         }
 
         assertThat(link.congestion.bytesPerSecond()).isGreaterThan(10 * fallen);

@@ -20,7 +20,6 @@ import skycube.app.alerts.AlertService;
 import skycube.app.alerts.HubAnswerFeed;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
-import skycube.app.link.BusyHubHeartbeat;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
@@ -69,7 +68,7 @@ record HubProcess(HttpServer http) {
         });
         loop.start(directory);
         FormatVersionGuard.start(node.data(), () -> hub.fleet().format());
-        BusyHubHeartbeat.start(loop);
+        loop.keepLinksWhileBusy(hub::onStillBusy);
         alerts.start(loop);
 
         var pages = AnswerPages.start(

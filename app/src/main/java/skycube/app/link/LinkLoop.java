@@ -2,10 +2,14 @@ package skycube.app.link;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +18,7 @@ import skycube.app.SystemClock;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
 import skycube.cube.SpillChecks;
+import skycube.wire.BusyHubHeartbeat;
 import skycube.wire.Endpoint;
 import skycube.wire.GuardedEndpoint;
 
@@ -47,6 +52,7 @@ public final class LinkLoop implements AutoCloseable {
     private final Set<TlsConnection> unflushed = new LinkedHashSet<>();
     private final Set<TlsConnection> open = ConcurrentHashMap.newKeySet();
     private final LinkCounters counters = new LinkCounters();
+    private final StandstillWatch standstills = new StandstillWatch(SystemClock.elapsed());
     private final Consumer<Throwable> onFailure;
     private volatile boolean closed;
     private volatile long turnBeganAt = Now.LONG_AGO;
@@ -77,6 +83,21 @@ public final class LinkLoop implements AutoCloseable {
                 open.forEach(TlsConnection::abort);
             }
         });
+        // It is virtual as the readers are, so that it stands still whenever they do.
+        repeat(Thread.ofVirtual().name("link-watch"), StandstillWatch.TICK_MILLIS, () -> {
+            standstills.tick(SystemClock.elapsed());
+            open.forEach(TlsConnection::sendReceiptIfDue);
+        });
+    }
+
+    /** Gives a hub's loop, which must have been started, a {@link BusyHubHeartbeat}. */
+    public void keepLinksWhileBusy(Consumer<Now> onStillBusy) {
+        var heartbeat = new BusyHubHeartbeat(isMeant -> open.forEach(link -> link.pulseIf(isMeant)), onStillBusy);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        repeat(
+                Thread.ofPlatform().name("long-turn-pulse").daemon(),
+                BusyHubHeartbeat.CHECK_GAP_MILLIS,
+                () -> heartbeat.check(turnBeganAt, threads.getThreadCpuTime(thread().threadId()), SystemClock.now()));
     }
 
     /** Makes a call on the loop's thread, for any other. An exception from it is as fatal as the endpoint's own. */
@@ -116,13 +137,22 @@ public final class LinkLoop implements AutoCloseable {
         return requireNonNull(thread);
     }
 
-    /** When the newest turn began, as an elapsed time. */
-    long turnBeganAt() {
-        return turnBeganAt;
+    StandstillWatch standstills() {
+        return standstills;
     }
 
     LinkCounters counters() {
         return counters;
+    }
+
+    /** Repeats the task on a new thread, for as long as the loop's runs. */
+    private void repeat(Thread.Builder builder, long gapMillis, Runnable task) {
+        builder.start(() -> {
+            while (thread().isAlive()) {
+                task.run();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(gapMillis));
+            }
+        });
     }
 
     private void turn(Endpoint endpoint) throws InterruptedException {

@@ -12,11 +12,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLSocket;
 import skycube.app.SystemClock;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.wire.ArrivalReceipts;
 import skycube.wire.Connection;
+import skycube.wire.MessageCodec;
+import skycube.wire.Moment;
+import skycube.wire.SessionMessage;
 
 /**
  * One link. Inside TLS, each message is its length as a varint and then its bytes; TLS supplies the checksum, and the
@@ -34,6 +39,8 @@ final class TlsConnection implements Connection {
     private static final int READ_BYTES = 16 << 10;
     private static final byte[] END = new byte[0];
 
+    private static final byte[] PULSE = MessageCodec.encode(new SessionMessage.Pulse());
+
     private final LinkLoop loop;
     private final String peer;
     private final String description;
@@ -41,15 +48,22 @@ final class TlsConnection implements Connection {
     private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
     private final BlockingQueue<byte[]> unsent = new LinkedBlockingQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final ArrivalReceipts receipts = new ArrivalReceipts();
+    private volatile boolean waitsForRoom;
     private volatile long heardAt = Now.LONG_AGO;
     private volatile boolean aborted;
     private volatile boolean evicted;
     private volatile boolean hasFlushed;
     private volatile LongConsumer onHolding = _ -> {};
 
+    // The reader's thread alone touches these.
+    private long stoppedReadingAt = Now.LONG_AGO;
+    private long resumedReadingAt = Now.LONG_AGO;
+
     // The loop's thread alone touches these.
     private ByteWriter thisTurn = new ByteWriter();
-    private long messageArrivedAt = Now.LONG_AGO;
+    private Moment messageArrival = Moment.exactly(Now.LONG_AGO);
+    private long flushedAt = Now.LONG_AGO;
     private boolean knownToEndpoint;
     private boolean closed;
 
@@ -92,14 +106,25 @@ final class TlsConnection implements Connection {
         abort();
     }
 
+    /** A peer is not silent while this end has stopped reading. */
     @Override
     public long heardAt() {
-        return heardAt;
+        return waitsForRoom ? SystemClock.elapsed() : heardAt;
     }
 
     @Override
-    public long messageArrivedAt() {
-        return messageArrivedAt;
+    public Moment messageArrival() {
+        return messageArrival;
+    }
+
+    @Override
+    public long flushedAt() {
+        return flushedAt;
+    }
+
+    @Override
+    public void sendReceipts() {
+        receipts.turnOn();
     }
 
     /** The listener hears how many bytes a message that is arriving, or all that waits to be sent, has come to. */
@@ -114,15 +139,23 @@ final class TlsConnection implements Connection {
     }
 
     void flush() {
+        flushedAt = SystemClock.elapsed();
         enqueue(thisTurn.toArray());
         thisTurn = new ByteWriter();
         hasFlushed = true;
     }
 
-    /** Sends a message ahead of the present turn's, unless it would be the link's first. Any thread may call it. */
-    void sendBetweenTurns(byte[] message) {
-        if (hasFlushed) {
-            enqueue(new ByteWriter().bytes(message).toArray());
+    /** Sends a pulse ahead of the present turn's messages, unless it would be the link's first. Any thread may call it. */
+    void pulseIf(Predicate<ArrivalReceipts> isMeant) {
+        if (hasFlushed && isMeant.test(receipts)) {
+            enqueue(new ByteWriter().bytes(PULSE).toArray());
+        }
+    }
+
+    /** Any thread may call it. */
+    void sendReceiptIfDue() {
+        if (hasFlushed && SystemClock.elapsed() >= receipts.dueAt() && unsent.isEmpty()) {
+            enqueue(new byte[0]);
         }
     }
 
@@ -176,16 +209,31 @@ final class TlsConnection implements Connection {
 
     private void deliver(byte[] message) throws InterruptedException {
         int charge = Math.min(message.length + MESSAGE_OVERHEAD_BYTES, MAX_WAITING_BYTES);
-        long arrivedAt = heardAt;
-        room.acquire(charge);
+        Moment read = loop.standstills().arrivalOf(heardAt);
+        var arrival = heardAt - resumedReadingAt < StandstillWatch.DRAIN_MILLIS
+                ? new Moment(Math.min(stoppedReadingAt, read.earliest()), heardAt)
+                : read;
+        receipts.onArrived(message, arrival);
+        if (!room.tryAcquire(charge)) {
+            awaitRoom(charge);
+        }
         loop.post(peer, (endpoint, now) -> {
             room.release(charge);
             if (!closed && !evicted) {
                 knownToEndpoint = true;
-                messageArrivedAt = arrivedAt;
+                messageArrival = arrival;
                 endpoint.onMessage(this, message, now);
             }
         });
+    }
+
+    private void awaitRoom(int charge) throws InterruptedException {
+        stoppedReadingAt = heardAt;
+        waitsForRoom = true;
+        room.acquire(charge);
+        resumedReadingAt = SystemClock.elapsed();
+        heardAt = resumedReadingAt;
+        waitsForRoom = false;
     }
 
     /** Grows with what arrives, so that a length alone reserves no memory. */
@@ -227,12 +275,23 @@ final class TlsConnection implements Connection {
         return result;
     }
 
+    /** The receipt is made at the last moment, so that it tells of all the waiting at this end. */
+    private byte[] withReceipt(byte[] bytes) {
+        return receipts.take(SystemClock.elapsed())
+                .map(receipt -> new ByteWriter()
+                        .bytes(receipt)
+                        .raw(bytes, 0, bytes.length)
+                        .toArray())
+                .orElse(bytes);
+    }
+
     private void writeAll(OutputStream output) {
         try {
             for (byte[] bytes = unsent.take(); !aborted; bytes = unsent.take()) {
-                output.write(bytes);
+                byte[] written = withReceipt(bytes);
+                output.write(written);
                 unsentBytes.addAndGet(-bytes.length);
-                loop.counters().bytesSent.add(bytes.length);
+                loop.counters().bytesSent.add(written.length);
                 loop.counters().writes.increment();
             }
         } catch (IOException | InterruptedException e) {

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,10 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.testing.Slow;
 import skycube.wire.Connection;
+import skycube.wire.FrameChainId;
+import skycube.wire.FrameMessage;
+import skycube.wire.MessageCodec;
+import skycube.wire.SessionMessage;
 
 @Timeout(60)
 class LinkLoopTest {
@@ -70,10 +75,10 @@ class LinkLoopTest {
     }
 
     @Test
-    void aMessageCanLeaveWhileATurnIsUnderWayButNeverAsALinksFirst() throws Exception {
+    void aPulseCanLeaveWhileATurnIsUnderWayButNeverAsALinksFirst() throws Exception {
         site.dial("east", HELLO);
         var accepted = (TlsConnection) hub.heard.take().connection();
-        accepted.sendBetweenTurns(new byte[] {8});
+        accepted.pulseIf(_ -> true);
         hub.send(accepted, HELLO);
         assertThat(site.heard.take().message()).isEqualTo(HELLO);
 
@@ -81,9 +86,40 @@ class LinkLoopTest {
         var turnEnds = new CompletableFuture<Boolean>();
         var _ = hub.loop.submit(_ -> turnBegins.complete(true) && turnEnds.join());
         turnBegins.join();
-        accepted.sendBetweenTurns(new byte[] {9});
-        assertThat(site.heard.take().message()).containsExactly(9);
+        accepted.pulseIf(_ -> true);
+        assertThat(MessageCodec.decode(site.heard.take().message())).isEqualTo(new SessionMessage.Pulse());
         turnEnds.complete(true);
+    }
+
+    @Test
+    void aFrameGetsItsReceiptWhileATurnIsUnderWay() throws Exception {
+        Connection dialed = site.dial("east", HELLO);
+        Connection accepted = hub.heard.take().connection();
+        accepted.sendReceipts();
+        hub.send(accepted, HELLO);
+        assertThat(site.heard.take().message()).isEqualTo(HELLO);
+        var turnBegins = new CompletableFuture<Boolean>();
+        var turnEnds = new CompletableFuture<Boolean>();
+        var _ = hub.loop.submit(_ -> turnBegins.complete(true) && turnEnds.join());
+        turnBegins.join();
+
+        var progress = new FrameMessage.Progress(0, 0, 0, 0, 0, 0);
+        site.send(
+                dialed,
+                HELLO,
+                MessageCodec.encode(new FrameMessage.EncodedFrame(
+                        new FrameChainId(1, 0),
+                        1,
+                        FrameMessage.Role.LEAD,
+                        progress,
+                        Optional.empty(),
+                        new byte[10_000])));
+
+        var receipt =
+                (SessionMessage.Arrived) MessageCodec.decode(site.heard.take().message());
+        turnEnds.complete(true);
+        assertThat(receipt.count()).isEqualTo(1);
+        assertThat(receipt.waits()).hasSize(1);
     }
 
     @Test
@@ -213,7 +249,8 @@ class LinkLoopTest {
             turnEnds.complete(true);
             hub.heard.take();
 
-            assertThat(hub.loop.submit(_ -> accepted.messageArrivedAt()).get()).isLessThan(accepted.heardAt());
+            assertThat(hub.loop.submit(_ -> accepted.messageArrival().latest()).get())
+                    .isLessThan(accepted.heardAt());
         }
     }
 

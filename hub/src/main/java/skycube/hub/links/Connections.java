@@ -14,6 +14,8 @@ import skycube.wire.Catalog;
 import skycube.wire.CatalogPieceEncoder;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
+import skycube.wire.Feature;
+import skycube.wire.Fleet;
 import skycube.wire.FrameChainId;
 import skycube.wire.Message;
 import skycube.wire.Session;
@@ -158,10 +160,16 @@ public final class Connections {
         boolean tellsSites =
                 !peer.isUp() || now.since(newsAt) >= NEWS_GAP_MILLIS_PER_SITE * (byConnection.size() - FEW_SITES);
         newsAt = tellsSites ? now.elapsed() : newsAt;
+        Optional<Fleet> receipts = catalog.fleet().filter(Feature.ARRIVAL_RECEIPTS::isOnIn);
         var encoder = new CatalogPieceEncoder();
         sessions().forEach(session -> {
             session.offer(catalog, tellsSites || session == peer.session(), encoder, now);
             session.tellElapsedTime(now);
+            if (session.isGreeted()
+                    && (session == peer.session()
+                            || receipts.filter(session::peerHasStored).isPresent())) {
+                session.connection().sendReceipts();
+            }
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });
     }

@@ -112,7 +112,7 @@ final class MessageRouter {
         if (session == null) {
             from.close();
         } else if (!isForSession(session, message, now) && !membership.takePeerMessage(message, now)) {
-            onPeerMessage(message, from.messageArrivedAt(), catalog, listener, now);
+            onPeerMessage(message, from.messageArrival().latest(), catalog, listener, now);
         }
     }
 
@@ -171,7 +171,8 @@ final class MessageRouter {
             case TailMessage about -> {
                 from.pages()
                         .onArrived(
-                                bulkBytesOf(about), from.session().connection().messageArrivedAt());
+                                bulkBytesOf(about),
+                                from.session().connection().messageArrival().latest());
                 if (about instanceof Declined) {
                     peer.offer(new Relayed(from.site(), about), 0, now);
                 }
@@ -205,7 +206,12 @@ final class MessageRouter {
         FrameValidator.check(frame);
         from.onFrame(frame.chain(), now);
         Session session = from.session();
-        intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
+        intake.onFrame(
+                        from.site(),
+                        frame,
+                        false,
+                        session.connection().messageArrival().latest(),
+                        now)
                 .ifPresent(reason -> session.send(new SessionMessage.Refused(reason), now));
     }
 
@@ -234,7 +240,7 @@ final class MessageRouter {
                 peer.onBulk(bulkBytesOf(about), arrivedAt);
                 onTailMessage(new TailRoutes.Way(site, requireNonNull(peer.session()), true), about, listener, now);
             }
-            case Taken taken -> peer.onTaken(taken, now);
+            case Taken taken -> peer.onTaken(taken);
             default -> {
                 peer.onBulk(bulkBytesOf(message), arrivedAt);
                 listener.onPeerMessage(message, now);

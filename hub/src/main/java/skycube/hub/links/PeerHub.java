@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -197,8 +199,8 @@ public final class PeerHub {
         }
     }
 
-    void onTaken(Taken taken, Now now) {
-        sent.onTaken(taken, now);
+    void onTaken(Taken taken) {
+        sent.onTaken(taken, requireNonNull(session).connection().messageArrival());
     }
 
     void onClose(Connection connection, Now now) {

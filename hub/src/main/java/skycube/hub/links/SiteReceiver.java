@@ -290,7 +290,7 @@ public final class SiteReceiver {
             return;
         }
         relayed = isRelayed;
-        recency.onHeard(now);
+        recency.onHeard(arrivedAt, now);
         if (age != 0 && encoded.number() == 0 && encoded.progress().position() >= knownPosition) {
             if (!chain.equals(FrameChainId.NONE) && encoded.chain().term() != chain.term()) {
                 leaderChangedAt = now.elapsed();
@@ -388,8 +388,8 @@ public final class SiteReceiver {
     }
 
     /**
-     * Call it when the frames that were taken are on disk, and before the next. Each has its own reply, since the site learns
-     * its link's rate from how long each has waited here. Any other replies are about later frames.
+     * Call it when the frames that were taken are on disk, and before the next. Each has its own reply, since the site goes
+     * by how long each has waited here. Any other replies are about later frames.
      */
     void acknowledge(BacklogPace pace, Now now) {
         for (Waiting frame : unacknowledged.reversed()) {

@@ -148,10 +148,10 @@ public final class SiteRecency {
     }
 
     /** A frame has arrived, whether or not it can be applied. */
-    void onHeard(Now now) {
+    void onHeard(long arrivedAt, Now now) {
         hasBeenHeard = true;
         returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
-        heardAt = now.elapsed();
+        heardAt = Math.max(heardAt, arrivedAt);
         outages.onContact(heardAt);
     }
 

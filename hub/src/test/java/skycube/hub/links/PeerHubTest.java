@@ -169,7 +169,7 @@ final class PeerHubTest {
         for (int second = 1; second <= seconds; second++) {
             peer.offer(new FinalPart(1, new Span(0, 5_000), 0, 0, true, new byte[BYTES]), BYTES, now);
             now = new Now(1_000L * second, 1_000L * second);
-            peer.onTaken(new Taken(takenPerSecond * second, 0), now);
+            peer.onTaken(new Taken(takenPerSecond * second, 0));
             peer.poll(Catalog.EMPTY, now);
         }
     }

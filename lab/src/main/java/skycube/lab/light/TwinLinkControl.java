@@ -3,6 +3,7 @@ package skycube.lab.light;
 import skycube.cube.Now;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.LinkControl;
+import skycube.wire.Moment;
 
 /**
  * A twin's estimate of its link, which limits its tails but never holds back a frame. The original's estimate has
@@ -38,13 +39,8 @@ final class TwinLinkControl implements LinkControl {
     }
 
     @Override
-    public void onDelivered(Flight flight, Now now) {
-        own.onDelivered(flight, now);
-    }
-
-    @Override
-    public void onDeliveredLate(Flight flight, Now now) {
-        own.onDeliveredLate(flight, now);
+    public void onDelivered(Flight flight, Moment confirmed) {
+        own.onDelivered(flight, confirmed);
     }
 
     @Override

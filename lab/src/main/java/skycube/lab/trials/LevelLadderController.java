@@ -3,6 +3,7 @@ package skycube.lab.trials;
 import java.util.function.LongSupplier;
 import skycube.cube.Now;
 import skycube.wire.LinkControl;
+import skycube.wire.Moment;
 
 /**
  * The link controller that lost, after JetStream's: a ladder of levels, one step down when messages queue, and one step
@@ -51,11 +52,12 @@ final class LevelLadderController implements LinkControl {
         busyUntil = Math.max(busyUntil, clockMillis.getAsLong() - 50) + millisFor(bytes);
         busyMillis += millisFor(bytes);
         inFlight += bytes;
-        return new Flight(bytes, inFlight - bytes, now.elapsed());
+        return new Flight(bytes, inFlight - bytes, now.elapsed(), now.elapsed());
     }
 
     @Override
-    public void onDelivered(Flight flight, Now now) {
+    public void onDelivered(Flight flight, Moment confirmed) {
+        var now = new Now(confirmed.latest(), 0);
         inFlight -= flight.bytes();
         roundTripMillis = Math.min(roundTripMillis, now.since(flight.sentAt()));
         queueMillis = queueMillisOf(flight, now);

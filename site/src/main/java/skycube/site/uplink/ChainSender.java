@@ -23,6 +23,7 @@ import skycube.wire.FrameMessage.Origin;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
+import skycube.wire.Moment;
 import skycube.wire.OrderMessage.Orders;
 import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
@@ -108,10 +109,10 @@ final class ChainSender {
         }
     }
 
-    void onReply(HubConnection hub, Message.ToSite reply, Now now) {
+    void onReply(HubConnection hub, Message.ToSite reply, Moment arrival, Now now) {
         switch (reply) {
             case Ack ack -> {
-                hub.onDelivered(ack.chain(), ack.next(), ack.waitedMillis(), now);
+                hub.onAck(ack, arrival);
                 if (ack.gap() && inChain(ack.chain()).isEmpty()) {
                     hub.abandon(ack.chain());
                 }
@@ -212,7 +213,7 @@ final class ChainSender {
                         .toList(),
                 now);
         scheduler.heed(credit);
-        if (!delivery.hasRoom()) {
+        if (!delivery.hasRoom() || credit.isOverdrawn()) {
             return;
         }
         Optional<FrameSource.Built> built =

@@ -14,6 +14,9 @@ public final class FrameCredit {
     /** About a refresh of 400 queries, and a few seconds' work for a hub that is starved of CPU. */
     private static final long FIRST_BYTES = 25_000;
 
+    /** Small reports go although the credit is used up, until they come to this much. */
+    private static final long OVERDRAFT_BYTES = 100_000;
+
     /** A slow disk makes each frame wait for up to three seconds, whatever its size. */
     private static final long LATE_MILLIS = 3_500;
 
@@ -55,6 +58,11 @@ public final class FrameCredit {
     /** It is 0 or less once the credit is used up. */
     long bytesLeft() {
         return FIRST_BYTES + (long) (2 * provenBytes) - unacknowledgedBytes;
+    }
+
+    /** Whether no frame may be built. Totals then merge in the outboxes, and do not queue at the hubs. */
+    boolean isOverdrawn() {
+        return bytesLeft() < -OVERDRAFT_BYTES;
     }
 
     /**

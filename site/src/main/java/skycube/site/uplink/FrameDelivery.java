@@ -22,7 +22,7 @@ import skycube.wire.Session;
  * only the frames in flight. A hub that falls behind the frames kept here needs a new chain, and gets nothing until it
  * has room for one.
  *
- * <p>Both hubs share the link's budget, so one that is slow, or slow to reach, would hold up the other. It is passed over
+ * <p>A lead that is slow holds up the relay, and a hub that is slow to reach holds up the link's budget, which both share. Such a hub is passed over
  * for a while, and gets only what the other relays.
  */
 final class FrameDelivery {
@@ -46,6 +46,9 @@ final class FrameDelivery {
 
     /** A hub is slow if it says that a frame waited there for longer than this. */
     private static final long SLOW_MILLIS = 2_000;
+
+    /** A hub is passed over once it has kept a frame for so long, and three times as long as the other does. */
+    private static final long HELD_MILLIS = FreshnessBudget.HUB_HOLD_MILLIS;
 
     /** A hub at which frames wait longer than this is busy itself, and no help. */
     private static final long PROMPT_MILLIS = 1_000;
@@ -91,6 +94,11 @@ final class FrameDelivery {
 
         Reader(HubConnection hubConnection) {
             this.hubConnection = hubConnection;
+        }
+
+        /** How long frames wait at the hub, by the last that it has acknowledged and by those that it still has. */
+        long hubWaitMillis(Now now) {
+            return Math.max(waitedMillis, hubConnection.heldMillis(now));
         }
     }
 
@@ -238,23 +246,28 @@ final class FrameDelivery {
             // finds a gap.
             boolean isStarved =
                     !other.hubConnection.relays() && (slow.reader.acknowledged >= slow.sent || slow.reader.hasGap);
-            if (isStarved || other.waitedMillis > SLOW_MILLIS || now.since(slow.since) > PASS_OVER_MILLIS) {
+            boolean isOtherSlow =
+                    other.hubWaitMillis(now) > Math.max(SLOW_MILLIS, slow.reader.hubConnection.heldMillis(now));
+            if (isStarved || isOtherSlow || now.since(slow.since) > PASS_OVER_MILLIS) {
+                slow.reader.hubConnection.abandon(chain);
                 passedOver = null;
             }
         } else {
             for (Reader reader : readers) {
                 if (passedOver == null && (isSlower(reader, now) || testsSlowerToReach(reader, now))) {
                     passedOver = new PassedOver(reader, isDirect(reader) ? reader.sent : 0, now.elapsed());
-                    reader.hubConnection.abandon(chain);
+                    reader.hubConnection.giveBackRoom(chain);
                 }
             }
         }
     }
 
     private boolean isSlower(Reader reader, Now now) {
-        return reader.waitedMillis > SLOW_MILLIS
-                && otherThan(reader).waitedMillis < PROMPT_MILLIS
-                && reader.hubConnection.isStalled(now);
+        long othersWait = otherThan(reader).hubWaitMillis(now);
+        // Without receipts, a frame that waits at the hub seems to be on its way.
+        boolean seemsHeld = reader.waitedMillis > SLOW_MILLIS && reader.hubConnection.isStalled(now);
+        return reader.hubConnection.heldMillis(now) >= Math.max(HELD_MILLIS, 3 * othersWait)
+                || (seemsHeld && othersWait < PROMPT_MILLIS);
     }
 
     /**
@@ -283,7 +296,8 @@ final class FrameDelivery {
                 reader.waitingSince = now.elapsed();
             } else if (reader.way != null
                     && !isDirect(reader)
-                    && now.since(reader.waitingSince) > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS) {
+                    && now.since(reader.waitingSince) - Math.min(reader.waitedMillis, RELAY_LAG_MILLIS)
+                            > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS) {
                 relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
             }
             Session way = wayOf(reader, lead, now);
@@ -316,7 +330,6 @@ final class FrameDelivery {
             // The frames behind the gap will never be acknowledged, and may be all that a thin link has room for.
             reader.hubConnection.abandon(chain);
         }
-        reader.hubConnection.onResending(chain, reader.sent);
         reader.sent = reader.acknowledged;
         reader.hasGap = false;
         reader.stirredAt = now.elapsed();
@@ -347,7 +360,7 @@ final class FrameDelivery {
                         frame.builtAt,
                         built.frame()),
                 now);
-        served.forEach(one -> one.sent++);
+        served.forEach(one -> one.hubConnection.onSetOut(chain, ++one.sent));
     }
 
     /** The relay may drop the last frames, and then no later one would reveal the gap. */

@@ -1,10 +1,13 @@
 package skycube.site.uplink;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,11 +16,18 @@ import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.FlowMessage.FlowControl;
 import skycube.wire.FrameChainId;
+import skycube.wire.FrameMessage.Ack;
 import skycube.wire.FrameMessage.EncodedFrame;
 import skycube.wire.LinkControl;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
+import skycube.wire.Moment;
+import skycube.wire.PeerMessage.Taken;
 import skycube.wire.Session;
+import skycube.wire.SessionMessage;
+import skycube.wire.TailMessage.TailPage;
+import skycube.wire.TailMessage.TailPiece;
+import skycube.wire.TailMessage.TailRequest;
 
 /** The site's connection to one hub, and the frames that are on it. */
 final class HubConnection {
@@ -31,43 +41,32 @@ final class HubConnection {
     /** If a session ends while a frame has waited this long, its route may be one that opens and carries nothing. */
     private static final long STALL_MILLIS = 3_000;
 
-    /** A turn of the site's own loop that takes longer keeps acknowledgements unread. */
-    private static final long LONG_TURN_MILLIS = 200;
-    /** The most that passes from the end of one turn to the next poll. */
-    private static final long BETWEEN_TURNS_MILLIS = 75;
-
-    private record Sent(FrameChainId chain, long number, LinkControl.Flight flight) {
-        Sent noSoonerThan(long time) {
-            return with(flight.without(time - flight.sentAt()));
-        }
-
-        Sent with(LinkControl.Flight corrected) {
-            return new Sent(chain, number, corrected);
-        }
-    }
-
-    /** @param crossedAt when it should have left the link */
-    private record Repeat(LinkControl.Flight flight, long crossedAt) {}
+    private record Held(FrameChainId chain, long number, long since) {}
 
     private final String hub;
     private final RouteSelector dialing;
     private final LinkControl budget;
     private final TailConnection tails;
     private final LogThrottle refusals = new LogThrottle();
-    private final List<Sent> inFlight = new ArrayList<>();
-    private final List<Repeat> repeats = new ArrayList<>();
+
+    /** The frames that have reached the hub, and that it has yet to acknowledge. */
+    private final Deque<Held> held = new ArrayDeque<>();
+
     /** Those on which the hub last said that it knows all queries. It may say so before a session is chosen. */
     private final Set<Session> knowingSessions = new HashSet<>();
 
-    /** The frames of that chain before that number have been sent in this session, or acknowledged. */
-    private FrameChainId knownChain = FrameChainId.NONE;
+    /** The frames of that chain before that number have set out for this hub by some way, or it has them. */
+    private FrameChainId sentChain = FrameChainId.NONE;
 
-    private long knownBefore;
+    private long sentBefore;
 
-    /** The hub may also have got the frames of that chain before that number by another way. */
-    private FrameChainId resentChain = FrameChainId.NONE;
+    /** The hub has acknowledged the frames of that chain before that number. */
+    private Ack newestAck = new Ack(FrameChainId.NONE, 0, false);
 
-    private long resentBefore;
+    /** It outlasts a refusal, since the hub counts from the start of the connection. */
+    private @Nullable Session counted;
+
+    private MessagesInFlight inFlight;
     private @Nullable Session session;
     /** When the hub came back. A session that only takes another route does not count. */
     private long changedAt;
@@ -87,6 +86,7 @@ final class HubConnection {
         this.dialing = new RouteSelector(site, hub, dialer, tunnels);
         this.budget = budget;
         tails = new TailConnection(budget);
+        inFlight = new MessagesInFlight(budget);
     }
 
     TailConnection tails() {
@@ -119,15 +119,22 @@ final class HubConnection {
                 && changedAt - other.changedAt > TOGETHER_MILLIS;
     }
 
-    /** Whether a frame has long been waiting for its acknowledgement. */
+    /** Whether a frame has long been on its way. */
     boolean isStalled(Now now) {
-        return !inFlight.isEmpty() && now.since(inFlight.getFirst().flight().sentAt()) >= STALL_MILLIS;
+        return inFlight.oldestFrame()
+                .filter(flight -> now.since(flight.sentAt()) >= STALL_MILLIS)
+                .isPresent();
     }
 
     /** While it {@link #isStalled}: a rate, in bytes a second, at which the oldest frame would have crossed by now. */
     long rateNotReached(Now now) {
-        LinkControl.Flight flight = inFlight.getFirst().flight();
+        LinkControl.Flight flight = inFlight.oldestFrame().orElseThrow();
         return 1_000 * (flight.bytesAhead() + flight.bytes()) / now.since(flight.sentAt());
+    }
+
+    /** How long the hub has had the oldest frame that it has yet to acknowledge, or 0. */
+    long heldMillis(Now now) {
+        return held.isEmpty() ? 0 : now.since(held.element().since());
     }
 
     boolean relays() {
@@ -185,40 +192,37 @@ final class HubConnection {
      * stuck too. A hub that still sends may take 15 s to hang up for that.
      */
     void onOtherLineFailedOver(Now now) {
-        if (dialing.isDirect() && !inFlight.isEmpty()) {
+        if (dialing.isDirect() && inFlight.oldestFrame().isPresent()) {
             dialing.giveUpDirect(", frames wait for it, and this node's way to the other hub has failed", now);
         }
     }
 
     /** Returns whether a session has ended. */
     boolean poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
+        noteFlush();
         dialing.poll(term, catalog, reachesOtherHub, isStalled(now), now);
-        tails.poll(dialing, now);
+        tails.poll(dialing);
+        if (counted != dialing.session()) {
+            counted = dialing.session();
+            inFlight.releaseAll();
+            inFlight = new MessagesInFlight(budget);
+        }
         Session next = isIn(catalog) && now.since(refusedAt) >= REFUSED_MILLIS ? dialing.session() : null;
-        // What the last turn sent left only when that turn was over.
-        inFlight.replaceAll(sent ->
-                sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - BETWEEN_TURNS_MILLIS) : sent);
         polledAt = now.elapsed();
         boolean hasEnded = session != null && session != next;
         if (session != next) {
-            inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
-            inFlight.clear();
-            knownChain = FrameChainId.NONE;
+            inFlight.releaseAll();
+            held.clear();
             if (session == null && !dialing.hasFailedOver()) {
                 changedAt = now.elapsed();
             }
             session = next;
         }
-        while (!repeats.isEmpty() && now.elapsed() >= repeats.getFirst().crossedAt()) {
-            budget.onAbandoned(repeats.removeFirst().flight());
-        }
         if (dialing.session() instanceof Session open) {
             open.setReachesOtherHub(reachesOtherHub, now);
             open.keepAlive(PULSE_MILLIS, now);
         }
-        if (!inFlight.isEmpty()) {
-            budget.onWaiting(inFlight.getFirst().flight(), now);
-        }
+        inFlight.poll(now);
         return hasEnded;
     }
 
@@ -234,75 +238,70 @@ final class HubConnection {
             return;
         }
         session.send(message instanceof EncodedFrame facts ? facts.datedFor(session) : message, now);
-        if (message instanceof EncodedFrame facts && facts.frame().length > 0) {
-            LinkControl.Flight flight = budget.onSent(facts.frame().length, now);
-            // A frame that goes again, for the other hub, has no acknowledgement of its own.
-            // The next one that came would seem to say that it had crossed in no time.
-            if (facts.chain().equals(knownChain) && facts.number() < knownBefore) {
-                long millis = 1_000 * (flight.bytesAhead() + flight.bytes()) / budget.bytesPerSecond();
-                repeats.add(new Repeat(flight, now.elapsed() + millis));
-            } else {
-                inFlight.add(new Sent(facts.chain(), facts.number(), flight));
-                know(facts.chain(), facts.number() + 1);
-            }
+        if (message instanceof EncodedFrame facts) {
+            inFlight.onFrameSent(facts, facts.chain().equals(sentChain) && facts.number() < sentBefore, now);
         }
     }
 
-    /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
-    void onDelivered(FrameChainId chain, long next, long waitedAtHubMillis, Now now) {
-        know(chain, next);
-        boolean isLate = now.since(polledAt) > LONG_TURN_MILLIS;
-        long unreadMillis = isLate && session != null
-                ? now.since(Math.max(polledAt, session.connection().messageArrivedAt()))
-                : 0;
-        long waitedMillis = waitedAtHubMillis + Math.max(0, unreadMillis);
-        while (!inFlight.isEmpty()) {
-            Sent sent = inFlight.getFirst();
-            int age = sent.chain().compareTo(chain);
-            if (age > 0 || (age == 0 && sent.number() >= next)) {
-                return;
-            }
-            LinkControl.Flight flight = withoutWait(inFlight.removeFirst(), waitedMillis, now);
-            inFlight.replaceAll(later -> later.with(later.flight().given(flight, now.elapsed() - waitedMillis)));
-            if (isLate) {
-                budget.onDeliveredLate(flight, now);
-            } else {
-                budget.onDelivered(flight, now);
-            }
+    /** See {@link TailConnection#sendNext}. */
+    Optional<TailPage> sendPage(Function<TailRequest, Optional<TailPiece>> source, Now now) {
+        return tails.sendNext(source, inFlight, now);
+    }
+
+    void onReceipt(Session from, SessionMessage.Arrived receipt) {
+        if (from == counted) {
+            noteFlush();
+            inFlight.onReceipt(receipt, from.connection().messageArrival(), this::onArrived);
         }
     }
 
-    /** That chain's frames before that number have set out for this hub, and may now go again by another way. */
-    void onResending(FrameChainId chain, long before) {
-        resentBefore = chain.equals(resentChain) ? Math.max(resentBefore, before) : before;
-        resentChain = chain;
+    void onTaken(Session from, Taken taken) {
+        if (from == counted) {
+            noteFlush();
+            inFlight.onTaken(taken, from.connection().messageArrival());
+        }
     }
 
-    /**
-     * A frame that went again may be acknowledged for its earlier copy, and when a frame left after a long turn is only a guess. Neither
-     * may pass for quicker than a round trip, or all others would seem late.
-     */
-    private LinkControl.Flight withoutWait(Sent sent, long waitedMillis, Now now) {
-        boolean isInDoubt =
-                sent.flight().waitedMillis() > 0 || (sent.chain().equals(resentChain) && sent.number() < resentBefore);
-        LinkControl.Flight flight = sent.flight().without(waitedMillis);
-        long latest = now.elapsed() - budget.roundTripMillis();
-        return isInDoubt && flight.sentAt() > latest
-                ? new LinkControl.Flight(flight.bytes(), flight.bytesAhead(), latest, flight.waitedMillis())
-                : flight;
+    /** @param arrival of the acknowledgement, which the other hub may have relayed */
+    void onAck(Ack ack, Moment arrival) {
+        noteFlush();
+        inFlight.onAck(ack, arrival);
+        newestAck = isAcknowledged(ack.chain(), ack.next() - 1) ? newestAck : ack;
+        held.removeIf(frame -> isAcknowledged(frame.chain(), frame.number()));
     }
 
-    /** Frames that the hub will not acknowledge as they are, since it could not apply them. */
+    /** That chain's frames before that number have set out for this hub, directly or by way of the other. */
+    void onSetOut(FrameChainId chain, long before) {
+        sentBefore = chain.equals(sentChain) ? Math.max(sentBefore, before) : before;
+        sentChain = chain;
+    }
+
+    /** The hub will not acknowledge those frames as they are, since it could not apply them. */
     void abandon(FrameChainId chain) {
-        while (!inFlight.isEmpty() && inFlight.getFirst().chain().compareTo(chain) <= 0) {
-            budget.onAbandoned(inFlight.removeFirst().flight());
+        giveBackRoom(chain);
+        held.removeIf(frame -> frame.chain().compareTo(chain) <= 0);
+    }
+
+    /** The frames that are on their way to this hub no longer count against the link. */
+    void giveBackRoom(FrameChainId chain) {
+        inFlight.releaseFrames(chain);
+    }
+
+    private void onArrived(FrameChainId chain, long number, long at) {
+        if (!isAcknowledged(chain, number)) {
+            held.add(new Held(chain, number, at));
         }
     }
 
-    private void know(FrameChainId chain, long before) {
-        if (chain.compareTo(knownChain) >= 0) {
-            knownBefore = chain.equals(knownChain) ? Math.max(knownBefore, before) : before;
-            knownChain = chain;
+    private boolean isAcknowledged(FrameChainId chain, long number) {
+        int age = chain.compareTo(newestAck.chain());
+        return age < 0 || (age == 0 && number < newestAck.next());
+    }
+
+    /** What a turn sends leaves only when that turn is over. */
+    private void noteFlush() {
+        if (counted != null) {
+            inFlight.onFlushed(counted.connection().flushedAt());
         }
     }
 }

@@ -88,7 +88,7 @@ final class TailSender {
         for (boolean hasSent = true; hasSent; ) {
             hasSent = false;
             for (HubConnection hub : hubs) {
-                if (hub.isUp() && hub.tails().sendNext(this::pieceFor, now).orElse(null) instanceof TailPage sent) {
+                if (hub.isUp() && hub.sendPage(this::pieceFor, now).orElse(null) instanceof TailPage sent) {
                     bytes += sent.piece().page().size();
                     hasSent = true;
                 }

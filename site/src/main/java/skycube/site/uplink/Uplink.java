@@ -324,7 +324,8 @@ public final class Uplink implements Endpoint {
     private void handle(HubConnection hubConnection, Session session, Message message, Now now) {
         switch (message) {
             case TailMessage wanted -> hubConnection.tails().onMessage(session, wanted);
-            case Taken taken -> hubConnection.tails().onTaken(taken, now);
+            case SessionMessage.Arrived receipt -> hubConnection.onReceipt(session, receipt);
+            case Taken taken -> hubConnection.onTaken(session, taken);
             case FlowControl flowControl -> {
                 hubConnection.onFlowControl(session, flowControl);
                 Catalog catalog = parts.catalog().catalog();
@@ -347,8 +348,10 @@ public final class Uplink implements Endpoint {
             case Relayed(var _, Message.ToSite inner) ->
                 hubConnections.stream()
                         .filter(other -> other != hubConnection)
-                        .forEach(other -> chains.onReply(other, inner, now));
-            case Message.ToSite reply -> chains.onReply(hubConnection, reply, now);
+                        .forEach(other -> chains.onReply(
+                                other, inner, session.connection().messageArrival(), now));
+            case Message.ToSite reply ->
+                chains.onReply(hubConnection, reply, session.connection().messageArrival(), now);
             default ->
                 throw new CorruptException(
                         "a hub does not send " + message.getClass().getSimpleName());

@@ -15,6 +15,7 @@ import skycube.wire.FrameChainId;
 import skycube.wire.FrameMessage;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
+import skycube.wire.Moment;
 import skycube.wire.SessionMessage;
 
 /** West is slow, and so its frames change their way. */
@@ -80,7 +81,7 @@ class FrameDeliveryTest {
     }
 
     private void acknowledgeFirstFrame(FakeHub hub, long waitedMillis) {
-        hub.link.onDelivered(CHAIN, 1, waitedMillis, now);
+        hub.link.onAck(new FrameMessage.Ack(CHAIN, 1, false, waitedMillis), Moment.exactly(now.elapsed()));
         delivery.onAck(hub.link, new FrameMessage.Ack(CHAIN, 1, false, waitedMillis), now);
     }
 

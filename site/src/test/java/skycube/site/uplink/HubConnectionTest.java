@@ -20,6 +20,7 @@ import skycube.wire.FrameMessage;
 import skycube.wire.LinkCongestionController;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
+import skycube.wire.Moment;
 import skycube.wire.Session;
 import skycube.wire.SessionMessage;
 
@@ -34,7 +35,9 @@ final class HubConnectionTest implements Connection {
             new HubConnection("fra", "east", _ -> this, new TreeMap<>(), congestion);
     private long time;
     private long waitAtHub;
-    private long knownUnreadMillis;
+    private long doubtAtHub;
+    private long unreadMillis;
+    private long flushedAt;
     private long sentAt;
 
     @BeforeEach
@@ -74,18 +77,57 @@ final class HubConnectionTest implements Connection {
         assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
-    @ParameterizedTest(name = "the hub owns up to {0} ms, and its word lies unread for {1} ms")
-    @CsvSource({"7900, 0", "7000, 0", "7900, 5000"})
-    void aRateThatFellWhileTheHubKeptAFrameComesBack(long waitedMillis, long unreadMillis) {
+    @Test
+    void theTimeForWhichTheHubStoodStillIsNotTheLinks() {
+        doubtAtHub = 2_000;
+        sendFrames(0, 2_000, 0);
+
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void aFrameThatHasArrivedNeitherTakesRoomNorLowersTheRateHoweverLongTheHubKeepsIt() {
+        hubConnection.send(frame(0), now());
+        turn(100);
+        confirm(1, 0);
+        turn(20_000);
+
+        assertThat(congestion.hasRoom()).isTrue();
+        assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+        assertThat(hubConnection.isStalled(now())).isFalse();
+        assertThat(hubConnection.heldMillis(now())).isEqualTo(20_000);
+
+        hubConnection.onAck(new FrameMessage.Ack(CHAIN, 1, false, 20_000), messageArrival());
+        assertThat(hubConnection.heldMillis(now())).isZero();
+    }
+
+    @Test
+    void withoutReceiptsAnAcknowledgementGivesTheRoomBack() {
+        hubConnection.send(frame(0), now());
+        turn(3_000);
+        assertThat(congestion.hasRoom()).isFalse();
+
+        hubConnection.onAck(new FrameMessage.Ack(CHAIN, 1, false, 2_900), messageArrival());
+
+        assertThat(congestion.hasRoom()).isTrue();
+        assertThat(congestion.roundTripMillis()).isEqualTo(100);
+    }
+
+    @ParameterizedTest(
+            name = "the hub owns up to {0} ms, is in doubt about {1} ms, and its word lies unread for {2} ms")
+    @CsvSource({"7900, 0, 0", "7000, 900, 0", "7900, 0, 5000"})
+    void aRateThatFellWhileAReceiptWasOverdueComesBack(long waitedMillis, long doubtMillis, long unread) {
         hubConnection.send(frame(0), now());
         for (int turn = 0; turn < 160; turn++) {
             turn(50);
         }
         assertThat(congestion.bytesPerSecond()).isLessThan(firstRate / 10);
 
-        time += unreadMillis;
-        knownUnreadMillis = unreadMillis;
-        hubConnection.onDelivered(CHAIN, 1, waitedMillis, now());
+        time += unread;
+        unreadMillis = unread;
+        doubtAtHub = doubtMillis;
+        confirm(1, waitedMillis);
+
         assertThat(congestion.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
@@ -105,8 +147,8 @@ final class HubConnectionTest implements Connection {
                             new byte[10]),
                     now());
             turn(50);
-            hubConnection.onDelivered(CHAIN, number + 1, 95, now());
-            hubConnection.onDelivered(CHAIN, number + 2, 45, now());
+            confirm(number + 1, 95);
+            confirm(number + 2, 45);
         }
 
         assertThat(congestion.bytesPerSecond()).isEqualTo(firstRate);
@@ -119,7 +161,7 @@ final class HubConnectionTest implements Connection {
         turn(1_000);
         turn(50);
 
-        hubConnection.onDelivered(CHAIN, 1, 1_050 - roundTripMillis, now());
+        confirm(1, 1_050 - roundTripMillis);
 
         assertThat(congestion.roundTripMillis()).isEqualTo(roundTripMillis);
     }
@@ -140,12 +182,13 @@ final class HubConnectionTest implements Connection {
         for (int number = 5; number < 10; number++) {
             hubConnection.send(frame(number), now());
             turn(10);
-            hubConnection.onDelivered(CHAIN, 10, 0, now());
+            hubConnection.onAck(new FrameMessage.Ack(CHAIN, 10, false), messageArrival());
         }
 
         assertThat(congestion.bytesPerSecond()).isEqualTo(rate);
         assertThat(congestion.hasRoom()).isFalse();
         turn(600_000 * 1_000L / rate);
+        confirm(15, 0);
         assertThat(congestion.hasRoom()).isTrue();
     }
 
@@ -194,18 +237,26 @@ final class HubConnectionTest implements Connection {
         return other;
     }
 
-    private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
+    private void sendFrames(long buildMillis, long linkMillis, long unread) {
 
         for (int number = 0; number < 10; number++) {
             hubConnection.send(frame(number), now());
+            flushedAt = time + buildMillis;
             turn(buildMillis);
             for (long waited = 0; waited < linkMillis; waited += 50) {
                 turn(50);
             }
-            time += unreadMillis;
-            hubConnection.onDelivered(CHAIN, number + 1, waitAtHub, now());
+            time += unread;
+            unreadMillis = unread;
+            confirm(number + 1, waitAtHub);
             turn(0);
         }
+    }
+
+    private void confirm(long count, long waitedMillis) {
+        hubConnection.onReceipt(
+                requireNonNull(hubConnection.session()),
+                new SessionMessage.Arrived(count, List.of(new SessionMessage.Wait(waitedMillis, doubtAtHub))));
     }
 
     private static Message frame(int number) {
@@ -241,8 +292,13 @@ final class HubConnectionTest implements Connection {
     public void close() {}
 
     @Override
-    public long messageArrivedAt() {
-        return time - knownUnreadMillis;
+    public Moment messageArrival() {
+        return Moment.exactly(time - unreadMillis);
+    }
+
+    @Override
+    public long flushedAt() {
+        return flushedAt;
     }
 
     @Override

@@ -118,6 +118,15 @@ public final class Network {
                 .forEach(socket -> socket.breakAfter(0));
     }
 
+    /** Gives a hub one long turn, in which its thread computes and its connections are still read. */
+    public void occupy(SimulatedProcess hub, long millis) {
+        hub.occupy(
+                millis,
+                isMeant -> List.copyOf(sockets).stream()
+                        .filter(socket -> socket.owner() == hub)
+                        .forEach(socket -> socket.pulseIf(isMeant)));
+    }
+
     /** Hubs take the machine's later connections for that site's. They still cross the machine's own link. */
     public void certify(SimulatedProcess machine, String site) {
         certificates.put(machine, site);

@@ -262,6 +262,11 @@ public final class SimulatedHub {
         }
 
         @Override
+        public void onStillBusy(Now now) {
+            running.onStillBusy(now);
+        }
+
+        @Override
         public boolean hasWork() {
             return hub != null && running.hasWork();
         }

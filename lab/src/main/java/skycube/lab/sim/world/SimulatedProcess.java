@@ -7,13 +7,19 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.BusyHubHeartbeat;
 import skycube.wire.Endpoint;
+import skycube.wire.Moment;
 
 /** A process and its clocks. Work that is posted to it waits while it is paused, and is lost when it dies. */
 public final class SimulatedProcess {
     private final VirtualTimeScheduler timeline;
     private final SplittableRandom random;
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+
+    /** The turns that wait for the endpoint's thread, which is busy. */
+    private final ArrayDeque<Runnable> heldUp = new ArrayDeque<>();
+
     private Executor turns = Runnable::run;
     private Executor tasks = Runnable::run;
     private String name;
@@ -23,6 +29,9 @@ public final class SimulatedProcess {
     private long bornAt;
     private long skewMillis;
     private boolean paused;
+    private long pausedAt;
+    private long resumedAt = Now.LONG_AGO;
+    private boolean busy;
     private boolean dark;
     private boolean pollsAfterEachMessage = true;
 
@@ -84,6 +93,7 @@ public final class SimulatedProcess {
     }
 
     public void pause() {
+        pausedAt = paused ? pausedAt : timeline.now();
         paused = true;
     }
 
@@ -94,10 +104,35 @@ public final class SimulatedProcess {
     }
 
     public void resume() {
+        resumedAt = paused ? timeline.now() : resumedAt;
         paused = false;
         while (!paused && !overdue.isEmpty()) {
             overdue.remove().run();
         }
+    }
+
+    /** A process that has just been resumed cannot tell when a message reached it. */
+    Moment arrivalOfWhatIsRead() {
+        return Moment.exactly(now().elapsed()).minus(0, timeline.now() == resumedAt ? resumedAt - pausedAt : 0);
+    }
+
+    /** The endpoint's thread computes for so long, and takes no turn. The process's other threads go on. */
+    void occupy(long millis, BusyHubHeartbeat.Links links) {
+        if (busy || !(endpoint instanceof Endpoint running)) {
+            return;
+        }
+        busy = true;
+        long beganAt = now().elapsed();
+        var heartbeat = new BusyHubHeartbeat(links, running::onStillBusy);
+        for (long at = BusyHubHeartbeat.CHECK_GAP_MILLIS; at < millis; at += BusyHubHeartbeat.CHECK_GAP_MILLIS) {
+            post(at, () -> heartbeat.check(beganAt, 1_000_000 * now().since(beganAt), now()));
+        }
+        post(millis, () -> {
+            busy = false;
+            while (!busy && !heldUp.isEmpty()) {
+                heldUp.remove().run();
+            }
+        });
     }
 
     void rename(String newName) {
@@ -117,6 +152,8 @@ public final class SimulatedProcess {
         paused = false;
         dark = byPowerLoss;
         overdue.clear();
+        busy = false;
+        heldUp.clear();
     }
 
     /** Stands for other threads: most tasks start soon, a few much later, and so not in order. */
@@ -129,17 +166,25 @@ public final class SimulatedProcess {
         turn(delayMillis, call, pollsAfterEachMessage);
     }
 
+    void turnAtOnce(Consumer<Endpoint> call) {
+        takeTurn(call, pollsAfterEachMessage);
+    }
+
     private void turn(long delayMillis, Consumer<Endpoint> call, boolean polls) {
-        post(delayMillis, () -> {
-            if (endpoint instanceof Endpoint running) {
-                turns.execute(() -> {
-                    call.accept(running);
-                    for (boolean isDue = polls; isDue; isDue = !paused && running.hasWork()) {
-                        running.poll(now());
-                    }
-                });
-            }
-        });
+        post(delayMillis, () -> takeTurn(call, polls));
+    }
+
+    private void takeTurn(Consumer<Endpoint> call, boolean polls) {
+        if (busy) {
+            heldUp.add(() -> takeTurn(call, polls));
+        } else if (endpoint instanceof Endpoint running) {
+            turns.execute(() -> {
+                call.accept(running);
+                for (boolean isDue = polls; isDue; isDue = !paused && !busy && running.hasWork()) {
+                    running.poll(now());
+                }
+            });
+        }
     }
 
     void post(long delayMillis, Runnable task) {

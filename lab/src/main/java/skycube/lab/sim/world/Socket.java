@@ -3,9 +3,17 @@ package skycube.lab.sim.world;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.wire.ArrivalReceipts;
 import skycube.wire.Connection;
+import skycube.wire.MessageCodec;
+import skycube.wire.Moment;
+import skycube.wire.SessionMessage;
 
 /** One end of a TCP connection. While its way is cut, what it sends waits; nothing is lost unless it closes. */
 final class Socket implements Connection {
@@ -15,11 +23,16 @@ final class Socket implements Connection {
     private final String peer;
     private final Bottleneck way;
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
+    private final ArrivalReceipts receipts = new ArrivalReceipts();
     private final Network.Route route;
     private @Nullable Socket other;
     private long queuedBytes;
     private int sentOfMessage;
     private long heardAt = Now.LONG_AGO;
+    private Moment messageArrival = Moment.exactly(Now.LONG_AGO);
+
+    /** The receipts in the queue that share the next message's write, and so cost only their length beyond their bytes. */
+    private final Set<byte[]> sharingWrites = Collections.newSetFromMap(new IdentityHashMap<>());
     /** An endpoint learns of a connection that it did not dial from the first message. */
     private boolean known;
 
@@ -42,12 +55,11 @@ final class Socket implements Connection {
 
     @Override
     public void send(byte[] message) {
-        if (isOpen()) {
-            network.onSend(owner.name(), peer, message);
-            queue.add(message);
-            queuedBytes += message.length;
-            wake();
-        }
+        receipts.take(owner.now().elapsed()).ifPresent(receipt -> {
+            sharingWrites.add(receipt);
+            enqueue(receipt);
+        });
+        enqueue(message);
     }
 
     @Override
@@ -63,6 +75,23 @@ final class Socket implements Connection {
     @Override
     public long heardAt() {
         return heardAt;
+    }
+
+    @Override
+    public Moment messageArrival() {
+        return messageArrival;
+    }
+
+    @Override
+    public void sendReceipts() {
+        receipts.turnOn();
+    }
+
+    /** Sends a pulse, unless it would be the connection's first message. */
+    void pulseIf(Predicate<ArrivalReceipts> isMeant) {
+        if (known && heardAt != Now.LONG_AGO && isMeant.test(receipts)) {
+            send(MessageCodec.encode(new SessionMessage.Pulse()));
+        }
     }
 
     SimulatedProcess owner() {
@@ -108,12 +137,15 @@ final class Socket implements Connection {
     }
 
     int bytesLeftOfMessage() {
-        return queue.element().length + Network.OVERHEAD_BYTES - sentOfMessage;
+        return queue.element().length
+                + (sharingWrites.contains(queue.element()) ? 1 : Network.OVERHEAD_BYTES)
+                - sentOfMessage;
     }
 
     /** Takes that many bytes off the queue, and returns their arrival. */
     Runnable transmit(int bytes) {
         byte[] finished = bytes == bytesLeftOfMessage() ? queue.remove() : null;
+        sharingWrites.remove(finished);
         sentOfMessage = finished == null ? sentOfMessage + bytes : 0;
         queuedBytes -= finished == null ? 0 : finished.length;
         Socket receiver = requireNonNull(other);
@@ -128,14 +160,41 @@ final class Socket implements Connection {
 
     private void receive(byte @Nullable [] message) {
         network.onDelivered(peer, owner.name());
-        owner.post(0, () -> heardAt = owner.now().elapsed());
-        if (message != null) {
-            owner.turn(0, endpoint -> {
-                if (isOpen()) {
-                    known = true;
-                    endpoint.onMessage(this, message, owner.now());
-                }
-            });
+        owner.post(0, () -> {
+            heardAt = owner.now().elapsed();
+            if (message != null) {
+                onRead(message, owner.arrivalOfWhatIsRead());
+            }
+        });
+    }
+
+    private void onRead(byte[] message, Moment arrival) {
+        long dueAt = receipts.dueAt();
+        receipts.onArrived(message, arrival);
+        if (receipts.dueAt() < dueAt) {
+            owner.post(Math.max(0, receipts.dueAt() - heardAt), this::sendReceiptIfDue);
+        }
+        owner.turnAtOnce(endpoint -> {
+            if (isOpen()) {
+                known = true;
+                messageArrival = arrival;
+                endpoint.onMessage(this, message, owner.now());
+            }
+        });
+    }
+
+    private void sendReceiptIfDue() {
+        if (owner.now().elapsed() >= receipts.dueAt()) {
+            receipts.take(owner.now().elapsed()).ifPresent(this::enqueue);
+        }
+    }
+
+    private void enqueue(byte[] message) {
+        if (isOpen()) {
+            network.onSend(owner.name(), peer, message);
+            queue.add(message);
+            queuedBytes += message.length;
+            wake();
         }
     }
 
