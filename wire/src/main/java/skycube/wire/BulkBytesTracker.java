@@ -41,6 +41,10 @@ public final class BulkBytesTracker {
         }
     }
 
+    public long sentBytes() {
+        return sentBytes;
+    }
+
     public long unconfirmedBytes() {
         return sentBytes - takenBytes;
     }

@@ -19,6 +19,11 @@ public interface Connection {
      */
     long heardAt();
 
+    /** How many bytes have arrived, even of an unfinished message, or 0 if they are not counted. */
+    default long heardBytes() {
+        return 0;
+    }
+
     /** When the message arrived that the endpoint is being handed. Later bytes may have been heard while it waited. */
     default Moment messageArrival() {
         return Moment.exactly(heardAt());

@@ -70,8 +70,13 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
 
     private <T> T awaitOnce(long expectedMillis, Call<CompletableFuture<T>> question) {
         requireRunning();
+        long patienceMillis = expectedMillis + PATIENCE_MILLIS;
+        long givenUpAt = SystemClock.elapsed() + patienceMillis;
+        // Nobody waits for a call whose turn comes too late, and its client may have asked again.
         return join(
-                loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
+                loop.submit(now -> now.elapsed() < givenUpAt ? put(question, now) : new CompletableFuture<T>())
+                        .thenCompose(reply -> reply),
+                patienceMillis);
     }
 
     /** The answer, if it is at hand. This does not wait for the loop. */

@@ -49,6 +49,7 @@ final class TlsConnection implements Connection {
     private final BlockingQueue<byte[]> unsent = new LinkedBlockingQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final ArrivalReceipts receipts = new ArrivalReceipts();
+    private final AtomicLong heardBytes = new AtomicLong();
     private volatile boolean waitsForRoom;
     private volatile long heardAt = Now.LONG_AGO;
     private volatile boolean aborted;
@@ -110,6 +111,11 @@ final class TlsConnection implements Connection {
     @Override
     public long heardAt() {
         return waitsForRoom ? SystemClock.elapsed() : heardAt;
+    }
+
+    @Override
+    public long heardBytes() {
+        return heardBytes.get();
     }
 
     @Override
@@ -247,6 +253,7 @@ final class TlsConnection implements Connection {
             }
             int count = heard(in.read(message, filled, Math.min(READ_BYTES, message.length - filled)));
             loop.counters().bytesReceived.add(count);
+            heardBytes.addAndGet(count);
             filled += count;
         }
         return message;

@@ -176,7 +176,7 @@ public final class AnswerComponents implements AnswerMessageListener {
     /** The hub has not run for a while. No open answer is shown until {@link #onCaughtUp}. */
     public void onResumed() {
         knowledge.onResumed();
-        copies.finals().abandonAll();
+        copies.finals().interruptAll();
         sharedPlans.queries().forEach(query -> query.answerCache().clear());
         sharedPlans.pendingAnswers().forEach(PendingAnswer::onHubResumed);
     }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.evaluating.LargeFinals;
 import skycube.hub.answers.windows.PendingAnswer;
@@ -29,6 +30,15 @@ final class SiteObligationsFinder {
     /** A window is promised to be final this long after its site could seal it, if nothing has failed. */
     private static final long FINAL_WITHIN_MILLIS = 30_000;
 
+    /** Up to so many open windows are walked for every status. */
+    private static final int FEW_WINDOWS = 4_096;
+
+    /** More are walked at this pace, however often the status is read. That takes under a hundredth of the hub's thread. */
+    private static final int WINDOWS_PER_MILLI = 8;
+
+    private record Walk(
+            Function<String, BacklogForecast.Debt> debts, Function<String, List<String>> awaited, long validUntil) {}
+
     private final SharedPlans sharedPlans;
     private final SiteNumbers numbers;
     private final LinkState links;
@@ -36,6 +46,7 @@ final class SiteObligationsFinder {
     private final Map<String, Long> latenessMillis;
 
     private Map<String, Long> neededFrom = Map.of();
+    private @Nullable Walk walk;
 
     SiteObligationsFinder(SharedPlans sharedPlans, LinkState links, LargeFinals largeFinals, ClusterLayout file) {
         this.sharedPlans = sharedPlans;
@@ -68,19 +79,23 @@ final class SiteObligationsFinder {
                         && !waitedFor.get(numbers.of(site.name())));
     }
 
-    /** Looks at each query and window once, and returns what they need of any site. Use it at once. */
+    /** Returns what the queries and windows need of any site. Use it at once. */
     Function<FleetSite, SiteObligations> survey(long time, Now now) {
         SiteStandings sites = links.standings(now);
-        Function<String, BacklogForecast.Debt> debts = debts(time, sites);
-        Function<String, List<String>> awaited = awaited(time, sites);
+        if (walk == null || now.elapsed() >= walk.validUntil()) {
+            List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
+            long validMillis = Math.max(0, all.size() - FEW_WINDOWS) / WINDOWS_PER_MILLI;
+            walk = new Walk(debts(all, time, sites), awaited(time, sites), now.elapsed() + validMillis);
+        }
+        Walk last = walk;
         Predicate<FleetSite> isRetired = retiredSites(time);
         boolean hasAllQueries = links.hasAllQueries(now);
         return member -> {
             String site = member.name();
             boolean keepsRecords = !sites.get(site).isReachable() || !hasAllQueries;
             return new SiteObligations(
-                    debts.apply(site),
-                    new RetentionHold(neededFrom(site), awaited.apply(site), keepsRecords),
+                    last.debts().apply(site),
+                    new RetentionHold(neededFrom(site), last.awaited().apply(site), keepsRecords),
                     isRetired.test(member));
         };
     }
@@ -99,8 +114,7 @@ final class SiteObligationsFinder {
                         .toList());
     }
 
-    private Function<String, BacklogForecast.Debt> debts(long time, SiteStandings sites) {
-        List<PendingAnswer> all = sharedPlans.pendingAnswers().toList();
+    private Function<String, BacklogForecast.Debt> debts(List<PendingAnswer> all, long time, SiteStandings sites) {
         var owed = new OverdueWindowCounter(
                 all.stream().filter(pending -> pending.window().end() <= time).toList(),
                 sharedPlans.all(),
@@ -112,7 +126,7 @@ final class SiteObligationsFinder {
                 owed.oldestEnd(numbers.of(site)),
                 owed.unsent(numbers.of(site)),
                 largeFinals.millisToMerge(
-                        toMerge.stream().filter(pending -> pending.sharedPlan().restsOn(site, pending.window()))));
+                        toMerge.stream().filter(pending -> pending.isOpen() && pending.restsOn(site))));
     }
 
     /** A healthy site always has some windows that have just ended, and it does not owe those yet. */

@@ -64,6 +64,7 @@
  * <p>{@code Readiness} keeps a hub at 503 until it has the other nodes' catalogs and a fresh frame from each site, or
  * has waited long enough. {@code MissedChangeCheck} decides when the hub can be sure of the fleet; until then it makes
  * no final. {@code ShowPolicy} holds each open answer until the sites have reported its window again. Whenever the
- * hubs meet, {@code FinalsRecovery} copies the finals that only the other has.
+ * hubs meet, {@code FinalsRecovery} copies the finals that only the other has. Only the windows of the last 15 s are opened at once.
+ * The older ones take turns in the {@code BacklogScheduler}.
  */
 package skycube.hub.answers;

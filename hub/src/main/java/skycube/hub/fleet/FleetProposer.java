@@ -28,8 +28,6 @@ final class FleetProposer {
     /** The hub that has proposed a change usually needs less than this to have it decided. */
     private static final long TAKE_OVER_MILLIS = 4_000;
 
-    private static final long LONGEST_TAKE_OVER_MILLIS = 64_000;
-
     private static final long BACK_OFF_MILLIS = 2_000;
 
     /** Finals wait during each vote, so a voter that is in reach but has not replied must not cause one after another. */
@@ -63,7 +61,7 @@ final class FleetProposer {
     private long ableSince;
     private long pausedUntil = Now.LONG_AGO;
 
-    /** How long the other hub's ballot is left alone. It doubles whenever that hub proves to be at work by outbidding this one. */
+    /** How long the other hub's ballot is left alone. It doubles whenever that hub proves to be at work by outbidding this one, up to twice the time that the vote has taken so far. */
     private long takeOverMillis = TAKE_OVER_MILLIS;
 
     FleetProposer(
@@ -202,7 +200,7 @@ final class FleetProposer {
     /** A random pause, and waits that grow until a ballot fits into one, keep two hubs from outbidding each other for ever. */
     private void onOutbid(Ballot ballot, Now now) {
         if (attempt != null) {
-            takeOverMillis = Math.min(2 * takeOverMillis, LONGEST_TAKE_OVER_MILLIS);
+            takeOverMillis = Math.min(2 * takeOverMillis, Math.max(TAKE_OVER_MILLIS, 2 * now.since(purposeSince)));
         }
         fence = Optional.of(ballot);
         attempt = null;

@@ -10,6 +10,7 @@ import skycube.wire.BulkBytesTracker;
 import skycube.wire.Catalog;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
+import skycube.wire.CopyMessage;
 import skycube.wire.Dialing;
 import skycube.wire.Fleet;
 import skycube.wire.LinkCongestionController;
@@ -51,6 +52,9 @@ public final class PeerHub {
     private BulkBytesAcknowledger acknowledger = new BulkBytesAcknowledger();
     private long overflowedAt = Now.LONG_AGO;
 
+    /** How many bytes this session had sent with its last piece of a copy. */
+    private long copiesEndAt;
+
     PeerHub(ClusterLayout file, String self, Connection.Dialer dialer) {
         this.file = file;
         this.self = self;
@@ -91,18 +95,23 @@ public final class PeerHub {
     }
 
     private boolean hasRoom() {
-        return session != null
-                && sent.unconfirmedBytes() < Math.max(leastRoom, congestion.bytesPerSecond() * QUEUE_MILLIS / 1_000);
+        return session != null && sent.unconfirmedBytes() < roomBytes();
     }
 
-    /** Whether there is room for what can wait, without crowding out the sites' frames. */
+    private long roomBytes() {
+        return Math.max(leastRoom, congestion.bytesPerSecond() * QUEUE_MILLIS / 1_000);
+    }
+
+    /** Whether there is room for what can wait, without crowding out the sites' frames. Frames that only wait for the other hub's turn leave room for one piece of a copy. */
     public boolean hasSpareRoom() {
-        return hasRoom() && congestion.hasRoom();
+        boolean isCopyDue =
+                sent.sentBytes() - sent.unconfirmedBytes() >= copiesEndAt && sent.unconfirmedBytes() < roomBytes() / 2;
+        return hasRoom() && (congestion.hasRoom() || isCopyDue);
     }
 
     /**
      * Whether there is room for a small message that an answer at the other hub waits for. While that hub is behind, the relayed frames
-     * leave no {@linkplain #hasSpareRoom spare room}, however idle the link is.
+     * leave little {@linkplain #hasSpareRoom spare room}, however idle the link is.
      */
     public boolean hasRoomBesideFrames() {
         return hasSpareRoom()
@@ -120,6 +129,7 @@ public final class PeerHub {
         }
         session.send(message, now);
         sent.onSent(bytes, now);
+        copiesEndAt = message instanceof CopyMessage ? sent.sentBytes() : copiesEndAt;
     }
 
     /** Sends a small message, whatever else is waiting. */
@@ -248,6 +258,7 @@ public final class PeerHub {
             uptimeExchange.onSessionChanged();
             watchedViews.onPeerSessionChanged();
             sent.abandon();
+            copiesEndAt = 0;
             sent = new BulkBytesTracker(congestion);
             acknowledger = new BulkBytesAcknowledger();
         }

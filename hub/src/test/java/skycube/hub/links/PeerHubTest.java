@@ -17,6 +17,7 @@ import skycube.wire.Catalog;
 import skycube.wire.CatalogMessage;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
+import skycube.wire.CopyMessage;
 import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.Fleet;
 import skycube.wire.Message;
@@ -39,6 +40,20 @@ final class PeerHubTest {
 
         assertThat(peer.isUp()).isTrue();
         assertThat(peer.relays(now)).isFalse();
+    }
+
+    @Test
+    void framesThatWaitForTheOtherHubLeaveRoomForOnePieceOfACopy() {
+        peer.sessionOn(link, Catalog.EMPTY, now);
+        peer.offer(new SessionMessage.Pulse(), 200_000, now);
+        assertThat(peer.hasSpareRoom()).isTrue();
+
+        peer.offer(new CopyMessage.FinalPart(1, new Span(0, 5_000), 1, 0, true, new byte[BYTES]), BYTES, now);
+        assertThat(peer.hasSpareRoom()).isFalse();
+
+        peer.offer(new SessionMessage.Pulse(), 300_000, now);
+        peer.onTaken(new Taken(200_000 + BYTES, 0));
+        assertThat(peer.hasSpareRoom()).isTrue();
     }
 
     @Test

@@ -7,8 +7,8 @@ import skycube.lab.sim.world.VirtualTimeScheduler;
  *
  * @param target the number of a site or a hub, as its kind needs
  * @param from like {@code to}, a wall time
- * @param amount bytes a second for a starved link, records a second for a flood, milliseconds for a clock or an old
- *     disk, the number of the hub for a site or a leader that is cut from one, microseconds for each read of a slow load
+ * @param amount bytes a second for a starved link, records a second for a flood, milliseconds for a clock, an old
+ *     disk or a busy hub's turn, the number of the hub for a site or a leader that is cut from one, microseconds for each read of a slow load
  */
 public record Fault(Kind kind, int target, long from, long to, int amount) {
     /** What a fault acts on. Two faults never act on the same thing at once. */
@@ -70,7 +70,8 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
         REBOOT_HUB(Part.HUB, Weight.EXCUSED),
         CUT_FROM_HUB(Part.SITE_ROUTE, Weight.TOLERATED),
         SLOW_LOADS(Part.SITE_DISKS, Weight.NONE),
-        REHEARSALS(Part.SITE_FOLLOWERS, Weight.NONE);
+        REHEARSALS(Part.SITE_FOLLOWERS, Weight.NONE),
+        BUSY_HUB(Part.HUB, Weight.EXCUSED);
 
         private final Part part;
         private final Weight weight;

@@ -16,6 +16,8 @@ import skycube.lab.sim.world.World;
 
 /** Begins faults, and ends them on time. */
 final class FaultInjector {
+    private static final long BETWEEN_LONG_TURNS_MILLIS = 100;
+
     private final World world;
     private final Network network;
     private final List<Producer> producers;
@@ -72,6 +74,7 @@ final class FaultInjector {
             case KILL_HUB -> kill(hub(fault));
             case REBOOT_HUB -> reboot(hub(fault));
             case PAUSE_HUB -> pause(hub(fault).machine());
+            case BUSY_HUB -> occupy(fault);
             case WIPE_HUB, ROLL_BACK_HUB -> loseDisk(hub(fault), new SimulatedHubStore());
             case HUB_CLOCK -> skew(hub(fault).machine(), fault.amount());
             case SQUEEZE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), tenth);
@@ -174,6 +177,15 @@ final class FaultInjector {
     private static Runnable isolate(SimulatedNode node) {
         node.setIsolated(true);
         return () -> node.setIsolated(false);
+    }
+
+    /** One long turn follows another. Between them the hub takes what has come. */
+    private Runnable occupy(Fault fault) {
+        for (long from = fault.from(); from < fault.to(); from += fault.amount() + BETWEEN_LONG_TURNS_MILLIS) {
+            long millis = Math.min(fault.amount(), fault.to() - from);
+            world.timeline().at(from, () -> network.occupy(hub(fault).machine(), millis));
+        }
+        return () -> {};
     }
 
     private static Runnable pause(SimulatedProcess machine) {

@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ public record Scenario(
     /** In the seeds above this, single nodes also lose their way to the hubs. */
     static final long SEEDS_WITHOUT_NODE_CUTS = 1_000_000;
 
+    /** In the seeds above this, the hubs' turns take seconds instead. */
+    static final long SEEDS_WITHOUT_BUSY_HUBS = 2_000_000;
+
     /** The operated seeds above this have one to seven sites, and lose their quorum. */
     static final long SEEDS_WITH_FEW_SITES = 200_000;
 
@@ -55,6 +59,9 @@ public record Scenario(
 
     /** The scenario that a seed stands for. */
     public static Scenario of(long seed) {
+        if (seed > SEEDS_WITHOUT_BUSY_HUBS) {
+            return new ScenarioGenerator(seed).scenario().withBusyHubs();
+        }
         if (seed > SEEDS_WITHOUT_NODE_CUTS) {
             return new ScenarioGenerator(seed).withNodesCutOff();
         }
@@ -116,6 +123,22 @@ public record Scenario(
             next = site % 2 == 0 ? next.with(Fault.Kind.REHEARSALS, site, 0, seconds, 0) : next;
         }
         return next;
+    }
+
+    /** Each hub is busy up to twice, where it has no other fault. */
+    private Scenario withBusyHubs() {
+        var random = new SplittableRandom(seed);
+        Scenario scenario = this;
+        for (int spell = 0; spell < 4; spell++) {
+            Scenario next = scenario.with(
+                    Fault.Kind.BUSY_HUB,
+                    spell % 2,
+                    random.nextInt(10, 40),
+                    random.nextInt(5, 40),
+                    random.nextInt(500, 15_000));
+            scenario = scenario.faults.stream().anyMatch(next.faults.getLast()::clashesWith) ? scenario : next;
+        }
+        return scenario;
     }
 
     ClusterLayout layout() {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,8 @@ import skycube.lab.sim.world.TestHooks;
 import skycube.outer.UnansweredException;
 import skycube.sql.Row;
 import skycube.testing.Slow;
+import skycube.wire.CopyMessage;
+import skycube.wire.MessageCodec;
 import skycube.wire.QueryOptions;
 
 /** {@code answers.NAME} gives what the single windows gave before they were archived, and {@code keep} says for how long. */
@@ -91,6 +94,31 @@ class HistoryTest {
         assertThat(valuesOf(client(WEST).read("q", BUSY.start() + 100_000, null)))
                 .isNotEmpty()
                 .isSubsetOf(rows);
+    }
+
+    @Test
+    @Slow
+    void archivesAreStillCopiedInBulkAfterTheOtherHubHasBeenBusyForLong() throws Exception {
+        client(EAST).put("q", PLAIN, 20_000, OptionalLong.of(at(0)));
+        hubs.runUntil(150);
+        leapTo(HOUR + 200);
+        leapTo(2 * HOUR + 200);
+        hubs.stopSite(1);
+        var isBusy = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, message, _) -> {
+            if (MessageCodec.decode(message) instanceof CopyMessage.FinalWanted wanted
+                    && wanted.window().length() == 1_000L * HOUR
+                    && !isBusy.getAndSet(true)) {
+                hubs.world().network().occupy(hubs.machine(EAST).machine(), 20_000);
+            }
+        });
+
+        hubs.restartOn(WEST, new SimulatedHubStore());
+        hubs.run(60);
+
+        assertThat(isBusy).isTrue();
+        assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+        assertThat(singleHeadingsAt(WEST)).as("it has copied archives").isZero();
     }
 
     @Test

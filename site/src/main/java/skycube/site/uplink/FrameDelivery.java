@@ -294,10 +294,7 @@ final class FrameDelivery {
         for (Reader reader : readers) {
             if (reader.acknowledged >= lead.acknowledged) {
                 reader.waitingSince = now.elapsed();
-            } else if (reader.way != null
-                    && !isDirect(reader)
-                    && now.since(reader.waitingSince) - Math.min(reader.waitedMillis, RELAY_LAG_MILLIS)
-                            > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS) {
+            } else if (reader.way != null && !isDirect(reader) && doesRelayLag(reader, lead, now)) {
                 relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
             }
             Session way = wayOf(reader, lead, now);
@@ -307,6 +304,13 @@ final class FrameDelivery {
                 rewind(reader, now);
             }
         }
+    }
+
+    /** Neither the time that frames wait at the other hub is the relay's, nor the time for which the lead's own replies are overdue. */
+    private boolean doesRelayLag(Reader reader, Reader lead, Now now) {
+        long waitedMillis = lead.hubConnection.confirmedUpTo(now) - reader.waitingSince;
+        return waitedMillis - Math.min(reader.waitedMillis, RELAY_LAG_MILLIS)
+                > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS;
     }
 
     private @Nullable Session wayOf(Reader reader, Reader lead, Now now) {

@@ -32,7 +32,7 @@ import skycube.wire.OrderMessage.TooCostly;
  * Builds one chain's frames. A frame spends its bytes first on the cheap {@link FirstReport}s and on small questions. Next come the refreshes
  * that are due, cheapest first, and none takes more than a fair share of the link. The rest goes to top-ups, within the
  * hubs' {@link TailRateLimit}, beginning with the window that is nearest to done. While a hub {@linkplain Steer#awaited
- * awaits} replies, top-ups are small and long tails wait. {@link ViewReporter} explains refreshes and top-ups.
+ * awaits} replies, top-ups are small and long tails wait, though not for ever. {@link ViewReporter} explains refreshes and top-ups.
  *
  * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
  * its time, the rest of them look only at the groups that have grown. Later still, they leave small groups {@linkplain DeferredGroups
@@ -46,6 +46,9 @@ final class FrameScheduler implements FrameSource {
 
     /** The largest top-up while a hub awaits replies: a tenth of a second on the thinnest link. */
     private static final long MAKING_WAY_BYTES = 25_000;
+
+    /** A long tail that has made way for so long gets a small top-up in each frame. Hubs await replies only while there is a backlog. */
+    private static final long LONGEST_MAKING_WAY_MILLIS = 10_000;
 
     /** What one report may take although the {@link FrameCredit} is used up. */
     private static final long UNCREDITED_BYTES = 6_000;
@@ -98,6 +101,9 @@ final class FrameScheduler implements FrameSource {
 
     /** Whether the last frame was full before it came to the refreshes that are due. The next then begins with those. */
     private boolean wereRefreshesCrowdedOut;
+
+    /** Since when some hub has awaited replies at every top-up, or else the greatest long. */
+    private long makesWaySince = Long.MAX_VALUE;
 
     private long backlogBytes;
     private long tailBytes;
@@ -203,6 +209,7 @@ final class FrameScheduler implements FrameSource {
     /** Keeps loads going, and memory within its budget. */
     @Override
     public void poll(Consumer<Message> toHubs, Now now) {
+        timer.onTurnBegun();
         noteLogPosition(parts.cube().logPosition(), now);
         timer.surveyIfRested(channels.active().size(), () -> pollActiveViews(toHubs, now));
     }
@@ -325,8 +332,10 @@ final class FrameScheduler implements FrameSource {
         // A series that is loading will be reported at this cut, and only a frame tells the hubs how old that is.
         if (draft.isEmpty() && !hasRefreshed && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
             mergeDeferred();
+            timer.onFrameEnded();
             return Optional.empty();
         }
+        timer.onFrameEnded();
         builtAt = now.elapsed();
         return Optional.of(new Built(
                 encoder.finish(),
@@ -467,16 +476,20 @@ final class FrameScheduler implements FrameSource {
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         // Replies that a hub awaits, and the next round of them, would queue behind a long tail.
         boolean makesWay = channels.active().stream().anyMatch(channel -> channel.isAwaited(now));
+        makesWaySince = makesWay ? Math.min(makesWaySince, now.elapsed()) : Long.MAX_VALUE;
+        boolean isLongTailDue = makesWay && now.since(makesWaySince) > LONGEST_MAKING_WAY_MILLIS;
         for (Errand errand : errands) {
             boolean isOpen = !errand.outbox().isSealed();
             if (!isOpen && errand.outbox().hasManyGroups() && timer.putsOffLongWork()) {
                 continue;
             }
             boolean hasRoom = pace.hasRoom() && (!isOpen || openPace.hasRoom());
-            if (errand.urgentBytes() == 0 && (!hasRoom || (makesWay && errand.bytes() > MAKING_WAY_BYTES))) {
+            boolean isInTheWay = makesWay && errand.urgentBytes() == 0 && errand.bytes() > MAKING_WAY_BYTES;
+            if ((errand.urgentBytes() == 0 && !hasRoom) || (isInTheWay && !(isLongTailDue && creditBytes > 0))) {
                 continue;
             }
-            long portion = errand.portion(maxBytes);
+            isLongTailDue &= !isInTheWay;
+            long portion = isInTheWay ? Math.min(MAKING_WAY_BYTES, maxBytes / 4) : errand.portion(maxBytes);
             if (creditBytes <= 0 && portion > MAKING_WAY_BYTES) {
                 continue;
             }

@@ -67,6 +67,11 @@ final class HubConnection {
     private @Nullable Session counted;
 
     private MessagesInFlight inFlight;
+
+    /** The oldest frame on its way at the last poll, and what had been heard when it became that. */
+    private Optional<LinkControl.Flight> oldestFrame = Optional.empty();
+
+    private long heardBytesAtProgress;
     private @Nullable Session session;
     /** When the hub came back. A session that only takes another route does not count. */
     private long changedAt;
@@ -121,15 +126,19 @@ final class HubConnection {
 
     /** Whether a frame has long been on its way. */
     boolean isStalled(Now now) {
-        return inFlight.oldestFrame()
-                .filter(flight -> now.since(flight.sentAt()) >= STALL_MILLIS)
-                .isPresent();
+        return now.since(confirmedUpTo(now)) >= STALL_MILLIS;
     }
 
-    /** While it {@link #isStalled}: a rate, in bytes a second, at which the oldest frame would have crossed by now. */
+    /** The frames that were sent before this elapsed time are known to have arrived. */
+    long confirmedUpTo(Now now) {
+        return inFlight.oldestFrame().map(LinkControl.Flight::sentAt).orElse(now.elapsed());
+    }
+
+    /** While it {@link #isStalled}: a rate, in bytes a second, at which the oldest frame would have been confirmed by now. Its receipt comes behind all else that the hub has sent. */
     long rateNotReached(Now now) {
         LinkControl.Flight flight = inFlight.oldestFrame().orElseThrow();
-        return 1_000 * (flight.bytesAhead() + flight.bytes()) / now.since(flight.sentAt());
+        long bytesAheadOfReceipt = heardBytes() - heardBytesAtProgress;
+        return 1_000 * (flight.bytesAhead() + flight.bytes() + bytesAheadOfReceipt) / now.since(flight.sentAt());
     }
 
     /** How long the hub has had the oldest frame that it has yet to acknowledge, or 0. */
@@ -223,6 +232,10 @@ final class HubConnection {
             open.keepAlive(PULSE_MILLIS, now);
         }
         inFlight.poll(now);
+        if (!oldestFrame.equals(inFlight.oldestFrame())) {
+            oldestFrame = inFlight.oldestFrame();
+            heardBytesAtProgress = heardBytes();
+        }
         return hasEnded;
     }
 
@@ -296,6 +309,10 @@ final class HubConnection {
     private boolean isAcknowledged(FrameChainId chain, long number) {
         int age = chain.compareTo(newestAck.chain());
         return age < 0 || (age == 0 && number < newestAck.next());
+    }
+
+    private long heardBytes() {
+        return counted == null ? 0 : counted.connection().heardBytes();
     }
 
     /** What a turn sends leaves only when that turn is over. */

@@ -1,9 +1,11 @@
 package skycube.site.uplink;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ import skycube.wire.TailMessage.Declined;
 final class WindowAskHandler {
     private static final Logger LOG = LoggerFactory.getLogger(WindowAskHandler.class);
     private static final int PAST_LOADS_AT_ONCE = 3;
+    private static final int REMEMBERED_EVICTIONS = 64;
 
     /** Which of the past windows that hubs have asked for there is memory to load. */
     enum Room {
@@ -68,6 +71,9 @@ final class WindowAskHandler {
 
     /** The outboxes whose asks have yet to be checked for their length. */
     private final Set<WindowOutbox> unchecked = new LinkedHashSet<>();
+
+    /** How often each of the last few windows was forgotten for lack of room. */
+    private final SequencedMap<Span, Integer> timesEvicted = new LinkedHashMap<>(0);
 
     private final PendingWindowProbe pending;
 
@@ -218,17 +224,34 @@ final class WindowAskHandler {
     }
 
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
-    void forgetIdle(long since, long leastBytes) {
-        outboxes.all().stream()
+    void forgetIdle(long since) {
+        idleOutboxes(outbox -> outbox.usedAt() < since).forEach(outboxes::forget);
+    }
+
+    /**
+     * Forgets the large sealed windows that have been idle for so long. One that a hub has asked for again gets twice as long each time, so that
+     * it comes to outlast the gaps between a slow hub's asks.
+     */
+    void evictIdle(long idleMillis, long leastBytes, Now now) {
+        for (WindowOutbox outbox : idleOutboxes(one -> one.memoryBytes() >= leastBytes
+                && now.since(one.usedAt()) > idleMillis * Math.pow(2, timesEvicted.getOrDefault(one.window(), 0)))) {
+            outboxes.forget(outbox);
+            timesEvicted.putLast(outbox.window(), timesEvicted.getOrDefault(outbox.window(), 0) + 1);
+            if (timesEvicted.size() > REMEMBERED_EVICTIONS) {
+                timesEvicted.pollFirstEntry();
+            }
+        }
+    }
+
+    private List<WindowOutbox> idleOutboxes(Predicate<WindowOutbox> isMeant) {
+        return outboxes.all().stream()
                 .filter(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
                         && !follower.awaits(outbox.window())
                         && !outboxes.isLoading(outbox.window())
-                        && outbox.usedAt() < since
-                        && outbox.memoryBytes() >= leastBytes
+                        && isMeant.test(outbox)
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox))
-                .toList()
-                .forEach(outboxes::forget);
+                .toList();
     }
 
     /** A summary has no groups to give, and rough histograms no buckets. But until its seal has been reported, only it keeps the window from passing for empty. */

@@ -97,9 +97,9 @@ final class WindowLoadAdmission {
         boolean needsRoom = isShort && (isDiskShort || views.stream().anyMatch(WindowAskHandler::hasWaitingAsks));
         long idleMillis = isDiskShort ? IDLE_WHEN_DISK_IS_SHORT_MILLIS : IDLE_WHEN_SHORT_MILLIS;
         for (WindowAskHandler view : views) {
-            view.forgetIdle(now.elapsed() - IDLE_MILLIS, 0);
+            view.forgetIdle(now.elapsed() - IDLE_MILLIS);
             if (needsRoom) {
-                view.forgetIdle(now.elapsed() - idleMillis, SMALL_BYTES / 4);
+                view.evictIdle(idleMillis, SMALL_BYTES / 4, now);
             }
         }
     }

@@ -9,7 +9,7 @@ import skycube.wire.FreshnessBudget;
  * <em>round</em> is a cut and the refreshes that follow it, in one frame or several. Waiting for the link is not work.
  */
 final class WorkTimer {
-    /** The time for building one frame. Its reports wait that long, and so do the hubs' acknowledgements and asks. */
+    /** The usual time for building one frame. Its reports wait that long, and so do the hubs' acknowledgements and asks. */
     private static final long FRAME_MILLIS = 500;
 
     /** Of the promised 15 s, a pressed view's refresh interval takes 6.25, and the link and the hubs need some too. */
@@ -36,6 +36,12 @@ final class WorkTimer {
     private final LongSupplier clock;
     private long nextSurveyAt = Long.MIN_VALUE;
     private long beganAt;
+
+    /** When a turn last began or ended its frame, and how long the rest of each of the last two turns took. */
+    private long workedAt;
+
+    private long lastRestMillis;
+    private long restMillis;
     /** What the round had taken before the present frame. */
     private long roundMillis;
 
@@ -53,6 +59,17 @@ final class WorkTimer {
     /** @param clock elapsed milliseconds */
     WorkTimer(LongSupplier clock) {
         this.clock = clock;
+        workedAt = clock.getAsLong();
+    }
+
+    void onTurnBegun() {
+        lastRestMillis = restMillis;
+        restMillis = clock.getAsLong() - workedAt;
+        workedAt += restMillis;
+    }
+
+    void onFrameEnded() {
+        workedAt = clock.getAsLong();
     }
 
     /** Begins a frame, or other work that may take as long as one. */
@@ -113,8 +130,9 @@ final class WorkTimer {
         return clock.getAsLong() - beganAt;
     }
 
+    /** A turn builds one frame. So that gets as long as the rest of a turn takes, or a starved leader would spend ever less of its time on reports. */
     boolean hasFrameTime() {
-        return frameMillis() < FRAME_MILLIS;
+        return frameMillis() < Math.clamp(Math.min(lastRestMillis, restMillis), FRAME_MILLIS, MERGE_MILLIS);
     }
 
     boolean hasRoundTime() {

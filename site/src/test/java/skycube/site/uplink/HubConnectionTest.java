@@ -38,6 +38,7 @@ final class HubConnectionTest implements Connection {
     private long doubtAtHub;
     private long unreadMillis;
     private long flushedAt;
+    private long heardBytes = 1_000_000;
     private long sentAt;
 
     @BeforeEach
@@ -99,6 +100,17 @@ final class HubConnectionTest implements Connection {
 
         hubConnection.onAck(new FrameMessage.Ack(CHAIN, 1, false, 20_000), messageArrival());
         assertThat(hubConnection.heldMillis(now())).isZero();
+    }
+
+    @Test
+    void aReceiptThatWaitsBehindTheHubsOrdersDoesNotMakeTheWaySeemSlowerThanThose() {
+        hubConnection.send(frame(0), now());
+        turn(50);
+        heardBytes += 300_000;
+        turn(3_950);
+
+        assertThat(hubConnection.isStalled(now())).isTrue();
+        assertThat(hubConnection.rateNotReached(now())).isEqualTo(100_000);
     }
 
     @Test
@@ -294,6 +306,11 @@ final class HubConnectionTest implements Connection {
     @Override
     public Moment messageArrival() {
         return Moment.exactly(time - unreadMillis);
+    }
+
+    @Override
+    public long heardBytes() {
+        return heardBytes;
     }
 
     @Override

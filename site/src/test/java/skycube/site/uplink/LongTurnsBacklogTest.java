@@ -16,11 +16,11 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.ViewDemand;
 import skycube.cube.WindowSeries;
-import skycube.testing.KnownBug;
 import skycube.wire.FrameChainId;
 import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
 import skycube.wire.OrderMessage.Orders;
+import skycube.wire.OrderMessage.Steer;
 import skycube.wire.SendThreshold;
 
 /**
@@ -32,18 +32,20 @@ final class LongTurnsBacklogTest {
     private static final long WINDOW_MILLIS = 20_000;
     private static final int WINDOWS = 15;
     private static final long SEALED_BEFORE = 2 * WINDOWS * WINDOW_MILLIS;
-    private static final int DOMAINS = 3_000;
     private static final View VIEW = new View(
             Filter.all(), List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
 
     private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
+    private int domains = 3_000;
+    private long reportMillis = 600;
+    private boolean isAwaited;
     private long time;
     private long frames;
     private long groupsSent;
     private final FrameScheduler scheduler = new FrameScheduler(
             FeedParts.of(
                     new QuietCube(),
-                    new SlowCodec(_ -> time += 600),
+                    new SlowCodec(_ -> time += reportMillis),
                     Long.MAX_VALUE,
                     OutboxBudget.UNLIMITED,
                     () -> time),
@@ -55,9 +57,17 @@ final class LongTurnsBacklogTest {
     }
 
     @Test
-    @KnownBug(value = "the backlog gets one frame after each round of refreshes", failsWith = "windows owed")
     void theBacklogStaysLevelWhileTurnsTakeSeconds() {
         assertThat(windowsOwedAfterTurnsOf(2_500)).as("windows owed").isLessThanOrEqualTo(2 * VIEWS);
+    }
+
+    @Test
+    void theBacklogStaysLevelWhileAHubAwaitsRepliesAllTheTime() {
+        domains = 30_000;
+        isAwaited = true;
+        reportMillis = 10;
+
+        assertThat(windowsOwedAfterTurnsOf(200)).isLessThanOrEqualTo(2 * VIEWS);
     }
 
     /** @param turnMillis what each turn takes apart from its frame */
@@ -78,10 +88,14 @@ final class LongTurnsBacklogTest {
                 turn();
             }
         }
-        return VIEWS * WINDOWS - groupsSent / DOMAINS;
+        return VIEWS * WINDOWS - groupsSent / domains;
     }
 
     private void turn() {
+        if (isAwaited) {
+            var steer = new Steer(1, WINDOW_MILLIS, List.of(), false, List.of(), List.of(), List.of(), true);
+            scheduler.onOrders(new Orders(FrameChainId.NONE, frames, List.of(steer), List.of()), now());
+        }
         scheduler.poll(_ -> {}, now());
         scheduler.build(frames, 2_500_000, Long.MAX_VALUE, now()).ifPresent(built -> {
             frames++;
@@ -123,7 +137,7 @@ final class LongTurnsBacklogTest {
         @Override
         public CompletableFuture<PartialTotals> load(View view, Span span) {
             PartialTotals totals = PartialTotals.empty(view.shape());
-            for (int domain = 0; domain < DOMAINS && span.end() <= WINDOWS * WINDOW_MILLIS; domain++) {
+            for (int domain = 0; domain < domains && span.end() <= WINDOWS * WINDOW_MILLIS; domain++) {
                 totals.groups().set(totals.groups().row(new GroupKeyBuilder().text(domain + "." + span.start())), 0, 2);
             }
             return CompletableFuture.completedFuture(totals);

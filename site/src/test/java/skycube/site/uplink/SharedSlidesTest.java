@@ -266,7 +266,7 @@ final class SharedSlidesTest {
             settle();
             Withheld withheld = statuses.get(outbox.window()).withheld();
             assertThat(withheld == null ? 0 : withheld.caps()[0]).isLessThanOrEqualTo(threshold.floor());
-            channel.windows().forgetIdle(Long.MAX_VALUE, 0);
+            channel.windows().forgetIdle(Long.MAX_VALUE);
         }
     }
 

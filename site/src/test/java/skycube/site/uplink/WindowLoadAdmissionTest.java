@@ -16,6 +16,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.SpillFiles;
 import skycube.cube.View;
+import skycube.wire.FrameCodec;
 import skycube.wire.OrderMessage.Ask;
 
 /** Three views each owe a window, and the heap has room to load only one of those at a time. */
@@ -52,6 +53,31 @@ class WindowLoadAdmissionTest {
         assertThat(channels)
                 .noneMatch(channel -> channel.windows().outboxes().isLoading())
                 .allMatch(channel -> channel.windows().outboxes().all().size() == 1);
+    }
+
+    @Test
+    void aWindowThatASlowHubKeepsAskingForIsEvictedOnlyAFewTimes() {
+        ViewReporter channel = channels.getFirst();
+        int loads = 0;
+        for (int second = 0; second < 200; second++) {
+            var now = new Now(1_000L * second, 0);
+            if (second % 10 == 0) {
+                channel.windows()
+                        .onAsk(new Ask(0, WINDOW, false, List.of(), List.of(), List.of()), 0, WINDOW.end(), now);
+            }
+            poll(now);
+            loads += loading.size();
+            finishLoads();
+            poll(now);
+            var draft = new FrameDraft(FrameCodec.STANDARD.encoder(), new WorkTimer(() -> 0), second, 100_000, 100_000);
+            List<WindowOutbox> owing = channel.windows().outboxes().all().stream()
+                    .filter(outbox -> outbox.backlog() > 0)
+                    .toList();
+            channel.topUp(owing, 100_000, draft, now);
+            channel.windows().evictIdle(3_000, 0, now);
+        }
+
+        assertThat(loads).isEqualTo(3);
     }
 
     private void poll(Now now) {

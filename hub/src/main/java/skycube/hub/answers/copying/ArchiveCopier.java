@@ -3,10 +3,12 @@ package skycube.hub.answers.copying;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -23,7 +25,7 @@ import skycube.wire.Fleet;
 
 /**
  * Copies whole archives of finals from the other hub. It only saves time: the {@link FinalsRecovery} afterwards asks for each window that is
- * still missing, so whatever is lost or refused here is simply dropped.
+ * still missing, so whatever is refused here is simply dropped. Requests that get no reply are repeated for as long as the other hub is up.
  *
  * <p>A request is a {@link FinalWanted} whose window is an hour. Its part is {@link #SITE_LISTS}, or one of the next for a plan's archives.
  */
@@ -49,15 +51,15 @@ final class ArchiveCopier {
 
     private final Deque<Hours> unasked = new ArrayDeque<>();
     private final Set<Long> hoursWithLists = new HashSet<>();
-    private final Map<FinalWanted, SharedPlan> asked = new HashMap<>();
+    private final Map<FinalWanted, SharedPlan> asked = new LinkedHashMap<>();
     private final Deque<Map.Entry<FinalWanted, byte[]>> arrived = new ArrayDeque<>();
 
-    private final Deque<FinalWanted> wanted = new ArrayDeque<>();
+    private final SequencedSet<FinalWanted> wanted = new LinkedHashSet<>();
     private final Deque<FinalPart> unsent = new ArrayDeque<>();
 
+    private final ProgressTimer progress = new ProgressTimer(TIMEOUT_MILLIS);
     private boolean isOn;
     private long fleetVersion;
-    private long heardAt;
     private int atOnce = 2;
 
     ArchiveCopier(FinalAnswerStore finals, ArchiveTransfer transfer, PeerHub peer) {
@@ -99,8 +101,8 @@ final class ArchiveCopier {
         }
     }
 
-    void onPart(FinalPart piece, Now now) {
-        heardAt = now.elapsed();
+    void onPart(FinalPart piece) {
+        progress.onProgress();
         splitter.join(piece).ifPresent(bytes -> {
             var request = new FinalWanted(piece.plan(), piece.window(), piece.part());
             if (asked.containsKey(request)) {
@@ -123,8 +125,11 @@ final class ArchiveCopier {
         if (!gained.isEmpty()) {
             finals.sync();
         }
-        if (!peer.isUp() || (!asked.isEmpty() && now.since(heardAt) > TIMEOUT_MILLIS)) {
+        if (!peer.isUp()) {
             abandonAll();
+        }
+        if (progress.poll(!asked.isEmpty() && arrived.isEmpty(), now)) {
+            asked.keySet().forEach(request -> peer.send(request, now));
         }
         while (!unasked.isEmpty() && asked.size() < atOnce) {
             askForNextHour(now);
@@ -187,7 +192,6 @@ final class ArchiveCopier {
     }
 
     private void ask(FinalWanted request, SharedPlan sharedPlan, Now now) {
-        heardAt = now.elapsed();
         if (asked.put(request, sharedPlan) == null) {
             peer.send(request, now);
         }
@@ -202,7 +206,7 @@ final class ArchiveCopier {
                 done < WORK_AT_ONCE && !(unsent.isEmpty() && wanted.isEmpty()) && peer.hasSpareRoom();
                 done++) {
             if (unsent.isEmpty()) {
-                FinalWanted request = wanted.remove();
+                FinalWanted request = wanted.removeFirst();
                 long hour = hourOf(request.window().start());
                 unsent.addAll(FinalMessageSplitter.split(
                         request,

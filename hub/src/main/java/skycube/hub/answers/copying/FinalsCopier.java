@@ -2,12 +2,15 @@ package skycube.hub.answers.copying;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
@@ -21,6 +24,7 @@ import skycube.wire.CopyMessage.FinalPart;
 import skycube.wire.CopyMessage.FinalWanted;
 import skycube.wire.Fleet;
 import skycube.wire.LogThrottle;
+import skycube.wire.Session;
 
 /**
  * Copies final answers from the other hub: those that this one missed while it was away or has lost with its disk. That
@@ -29,6 +33,8 @@ import skycube.wire.LogThrottle;
  * <p>As many copies may be under way as the other hub has lately answered requests in a second and a few turns. So their number grows until
  * the link is full, however long a busy hub's turns are, and a new request then waits about that long behind the others. Followed
  * windows need not wait for that growth, since the 15 s run for them.
+ *
+ * <p>A copy is interrupted when its session ends, or the other hub makes no progress. Whoever wanted it asks again, and it goes on from the first part that it lacks.
  */
 public final class FinalsCopier {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsCopier.class);
@@ -56,6 +62,9 @@ public final class FinalsCopier {
     private static final int BYTES_AHEAD = 2 << 20;
 
     private static final int MOST_PARTS_AHEAD = 256;
+
+    private static final Comparator<Copy> OLDEST_FIRST =
+            Comparator.<Copy, Span>comparing(copy -> copy.key.window).thenComparingLong(copy -> copy.key.plan);
 
     /** Each may have {@link #LEAST_AT_ONCE} more copies under way than the one before it. */
     public enum Urgency {
@@ -98,15 +107,18 @@ public final class FinalsCopier {
     private final FinalMessageSplitter splitter = new FinalMessageSplitter();
     private final LogThrottle refusals = new LogThrottle();
 
+    private final ProgressTimer progress = new ProgressTimer(TIMEOUT_MILLIS);
+    private final InterruptedCopies interrupted;
     private long fleetVersion;
     private long polledAt = Long.MAX_VALUE;
-    private long repliedAt = Now.LONG_AGO;
+    private @Nullable Session session;
     /** When the request was sent that was answered last. Replies come in the order of their requests. */
     private long answeredUpTo = Now.LONG_AGO;
 
     FinalsCopier(FinalAnswerStore finals, PeerHub peer) {
         this.finals = finals;
         this.peer = peer;
+        interrupted = new InterruptedCopies(finals);
     }
 
     /** What the other hub says of an earlier version is of no use, so copies under way begin again. */
@@ -118,10 +130,18 @@ public final class FinalsCopier {
     public void abandonAll() {
         copies.clear();
         ended.clear();
+        interrupted.clear();
+    }
+
+    /** What the other hub has denied so far no longer counts, but the parts that it has sent do. */
+    public void interruptAll() {
+        interrupt(_ -> true);
+        ended.clear();
     }
 
     /** Returns false if it is busy, or there is no other hub to ask. */
     public boolean begin(SharedPlan sharedPlan, Span window, Urgency urgency, Now now) {
+        followSession();
         boolean hasRoom =
                 hasRoom(urgency) || (peer.isUp() && copies.size() < FOLLOWED_AT_ONCE && sharedPlan.isFollowed(window));
         if (!hasRoom || isCopying(sharedPlan, window)) {
@@ -143,12 +163,14 @@ public final class FinalsCopier {
     }
 
     void onWanted(FinalWanted request) {
+        followSession();
         if (wanted.size() < 2 * MOST_AT_ONCE) {
             wanted.add(request);
         }
     }
 
     void onPart(FinalPart piece, Now now) {
+        progress.onProgress();
         Optional<byte[]> whole = splitter.join(piece);
         Copy copy = copies.get(new Key(piece.plan(), piece.window()));
         if (copy != null && copy.part == piece.part()) {
@@ -179,10 +201,12 @@ public final class FinalsCopier {
         }
         if (isHeading) {
             copy.heading = bytes;
+            copy.part = interrupted.takeNextPart(copy.sharedPlan, copy.key.window, bytes);
+            copy.unaskedPart = copy.part;
         } else {
-            finals.putPart(copy.key.plan, copy.key.window, copy.part, bytes);
+            finals.putPart(copy.key.plan, copy.key.window, copy.part++, bytes);
         }
-        if (copy.part++ < FinalAnswerStore.partsAfter(copy.heading)) {
+        if (copy.part <= FinalAnswerStore.partsAfter(copy.heading)) {
             int ahead = Math.min(MOST_PARTS_AHEAD, BYTES_AHEAD / bytes.length) / copies.size();
             askThrough(
                     Math.min(copy.part + (isHeading ? 0 : ahead), FinalAnswerStore.partsAfter(copy.heading)),
@@ -197,9 +221,12 @@ public final class FinalsCopier {
     List<Outcome> poll(Now now) {
         List<Outcome> outcomes = storeEnded();
         copies.values()
-                .removeIf(copy -> isLost(copy, now)
-                        || copy.sharedPlan.queries().isEmpty()
+                .removeIf(copy -> copy.sharedPlan.queries().isEmpty()
                         || (copy.part > 0 && isBeingAssembled(copy.sharedPlan, copy.key.window)));
+        followSession();
+        boolean hasTimedOut = progress.poll(!copies.isEmpty(), now);
+        interrupt(copy -> hasTimedOut || isPassedOver(copy, now));
+        interrupted.forgetOutdated();
         long rateMillis = RATE_MILLIS + RATE_TURNS * Math.clamp(now.since(polledAt), 0, TIMEOUT_MILLIS);
         polledAt = now.elapsed();
         replyTimes.removeIf(time -> now.since(time) > rateMillis);
@@ -208,9 +235,6 @@ public final class FinalsCopier {
     }
 
     private void serveRequests(Now now) {
-        if (!peer.isUp()) {
-            unsent.clear();
-        }
         while (!(unsent.isEmpty() && wanted.isEmpty()) && peer.hasRoomBesideFrames()) {
             if (unsent.isEmpty()) {
                 queueReply(wanted.remove());
@@ -273,17 +297,34 @@ public final class FinalsCopier {
                 && pending.merge().isUnderWay();
     }
 
+    /** Requests and replies go down with their session. */
+    private void followSession() {
+        if (session != peer.session()) {
+            session = peer.session();
+            interrupt(copy -> copy.part >= 0);
+            progress.onProgress();
+            wanted.clear();
+            unsent.clear();
+        }
+    }
+
+    private void interrupt(Predicate<Copy> isMeant) {
+        for (Copy copy :
+                copies.values().stream().filter(isMeant).sorted(OLDEST_FIRST).toList()) {
+            copies.remove(copy.key);
+            interrupted.add(copy.sharedPlan, copy.key.window, copy.heading, copy.part);
+        }
+    }
+
     /** A request that only waits its turn behind others is not lost. */
-    private boolean isLost(Copy copy, Now now) {
-        return now.since(copy.askedAt) > TIMEOUT_MILLIS
-                && (copy.askedAt < answeredUpTo || now.since(repliedAt) > TIMEOUT_MILLIS);
+    private boolean isPassedOver(Copy copy, Now now) {
+        return now.since(copy.askedAt) > TIMEOUT_MILLIS && copy.askedAt < answeredUpTo;
     }
 
     private void noteReply(Copy copy, Now now) {
-        repliedAt = now.elapsed();
         answeredUpTo = copy.askedAt;
         if (replyTimes.size() < MOST_AT_ONCE) {
-            replyTimes.add(repliedAt);
+            replyTimes.add(now.elapsed());
         }
     }
 

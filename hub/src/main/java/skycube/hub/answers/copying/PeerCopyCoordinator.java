@@ -70,11 +70,10 @@ public final class PeerCopyCoordinator {
     public void onPeerMessage(Message message, Now now) {
         switch (message) {
             case FinalWanted wanted when ArchiveCopier.isOfArchives(wanted.part()) -> archives.onWanted(wanted);
-            case FinalPart part when ArchiveCopier.isOfArchives(part.part()) -> archives.onPart(part, now);
+            case FinalPart part when ArchiveCopier.isOfArchives(part.part()) -> archives.onPart(part);
             case FinalPart part when part.part() == ReaderFinalStore.PAGE_PART -> readerCopier.onPart(part, now);
             case FinalWanted wanted -> copier.onWanted(wanted);
             case FinalPart part -> copier.onPart(part, now);
-
             case CopyMessage.HeldHours hours -> recovery.onHeldHours(hours);
             case SiteTotalsWanted wanted -> totalsCopier.onWanted(wanted);
             case SiteTotalsPart part -> totalsCopier.onPart(part, now);

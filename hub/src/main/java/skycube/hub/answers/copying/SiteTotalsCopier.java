@@ -13,6 +13,7 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.PeerHub;
 import skycube.wire.CopyMessage.SiteTotalsPart;
 import skycube.wire.CopyMessage.SiteTotalsWanted;
+import skycube.wire.Session;
 import skycube.wire.StatelessValueCodec;
 
 /**
@@ -28,13 +29,14 @@ public final class SiteTotalsCopier {
     /** When the other hub has been silent for this long, the sites are left time enough to stand in for it. */
     private static final long HOPE_MILLIS = 2_500;
 
-    /** A copy is asked for again only after such a silence. */
+    /** A copy that has not begun is asked for again only after such a silence. One that has begun lasts as long as its session. */
     private static final long TIMEOUT_MILLIS = 5_000;
 
     private record Key(WindowId windowId, String site) {}
 
     private static final class Copy {
         final SiteTotalsWanted request;
+        final @Nullable Session session;
         /** Kept until it is whole, and this hub's own totals have come as far. */
         @Nullable
         IncomingSiteTotals siteTotals;
@@ -43,7 +45,8 @@ public final class SiteTotalsCopier {
         boolean isOver;
         long heardAt;
 
-        Copy(Key key, Now now) {
+        Copy(Key key, @Nullable Session session, Now now) {
+            this.session = session;
             request = new SiteTotalsWanted(key.windowId.view(), key.windowId.window(), key.site, now.wall());
             siteTotals = new IncomingSiteTotals(key.windowId.window());
             heardAt = now.elapsed();
@@ -68,7 +71,7 @@ public final class SiteTotalsCopier {
             return now.since(asked.heardAt) < HOPE_MILLIS;
         }
         if (peer.isUp() && copies.values().stream().filter(copy -> !copy.isOver).count() < AT_ONCE) {
-            var copy = new Copy(key, now);
+            var copy = new Copy(key, peer.session(), now);
             copies.put(key, copy);
             peer.send(copy.request, now);
             return true;
@@ -107,7 +110,7 @@ public final class SiteTotalsCopier {
     }
 
     void poll(Consumer<WindowStore.News> onNews, Now now) {
-        copies.values().removeIf(copy -> now.since(copy.heardAt) > TIMEOUT_MILLIS || !(copy.isOver || peer.isUp()));
+        copies.values().removeIf(copy -> isOutdated(copy, now));
         copies.forEach((key, copy) -> {
             if (copy.isOver && copy.siteTotals != null) {
                 windowStore.learnFrom(key.windowId, key.site, copy.siteTotals).ifPresent(news -> {
@@ -124,6 +127,11 @@ public final class SiteTotalsCopier {
             SiteTotalsPart part = sender.nextPart();
             peer.offer(part, part.bytes().length, now);
         }
+    }
+
+    private boolean isOutdated(Copy copy, Now now) {
+        boolean isSilent = now.since(copy.heardAt) > TIMEOUT_MILLIS;
+        return copy.isOver ? isSilent : copy.session != peer.session() || (isSilent && copy.nextPart == 0);
     }
 
     private static WindowId windowIdOf(SiteTotalsWanted siteTotals) {

@@ -40,6 +40,9 @@ final class FinalsAwaitingClaims {
 
     private final Set<PendingAnswer> overdue = new HashSet<>();
 
+    /** The needs that were met at the last {@link #take}. What is left of their offers waits only for its turn to be stored. */
+    private final Set<Need> met = new HashSet<>();
+
     /** Whether its claim has taken so long that readers get the exact answer before it is final. */
     boolean isOverdue(PendingAnswer pending) {
         return overdue.contains(pending);
@@ -55,8 +58,10 @@ final class FinalsAwaitingClaims {
     /** Removes and returns up to that many of the offers whose need is met. */
     List<Offer> take(Predicate<Need> isMet, int most) {
         var taken = new ArrayList<Offer>();
+        met.clear();
         for (var waiting : byNeed.entrySet()) {
             if (isMet.test(waiting.getKey())) {
+                met.add(waiting.getKey());
                 List<Offer> offers = waiting.getValue().values().stream()
                         .limit(most - taken.size())
                         .toList();
@@ -71,13 +76,19 @@ final class FinalsAwaitingClaims {
         return taken;
     }
 
-    /** Lets go of the answers that have waited too long, which would fill the heap in a long outage. Returns their windows. */
+    /** Lets go of the answers that have waited too long for their claims, which would fill the heap in a long outage. Returns their windows. */
     List<PendingAnswer> takeOverdue(Now now) {
         var taken = new ArrayList<PendingAnswer>();
         while (!arrivals.isEmpty() && now.since(arrivals.element().at) >= OVERDUE_MILLIS) {
             Arrival late = arrivals.remove();
-            if (byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers
-                    && offers.computeIfPresent(late.pending, (pending, _) -> new Offer(pending, List.of())) != null) {
+            if (!(byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers)
+                    || !offers.containsKey(late.pending)) {
+                continue;
+            }
+            if (met.contains(late.need)) {
+                arrivals.add(new Arrival(late.pending, late.need, now.elapsed()));
+            } else {
+                offers.put(late.pending, new Offer(late.pending, List.of()));
                 overdue.add(late.pending);
                 taken.add(late.pending);
             }

@@ -21,12 +21,16 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QuerySuspension;
 import skycube.sql.Plan;
+import skycube.wire.FreshnessBudget;
 import skycube.wire.QueryDefinition;
 
 /** Tracks one live query: which of its windows have been opened as pending answers, and who follows it. */
 public final class LiveQueryState {
-    /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
-    private static final long RECENT_MILLIS = 600_000;
+    /**
+     * A window that ended longer ago than this is not opened at once, but takes its turn in the {@link WindowBacklog}. So whatever a hub has
+     * missed, in a stop or a pause, costs it no more memory and no longer turns than its live windows do.
+     */
+    private static final long RECENT_MILLIS = FreshnessBudget.LIMIT_MILLIS;
 
     private static final int SPARE_VERDICTS = 4;
 
@@ -269,13 +273,15 @@ public final class LiveQueryState {
      * @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them
      */
     public void openWindows(long time, long confirmedTime, long keptFrom) {
+        startedAt = coming == null ? time : startedAt;
+        if (coming != null && hasMissed(coming.window(coming.first()), Math.min(time, confirmedTime))) {
+            onTimeCorrected();
+        }
         if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = isReplaced()
                     ? Math.min(coming.first(), old.startingFrom(until()).first())
                     : coming.first();
-
-            startedAt = time;
         }
         for (int opened = 0;
                 owed(coming.first()) <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
@@ -309,7 +315,7 @@ public final class LiveQueryState {
         return owed(requireNonNull(coming).first());
     }
 
-    /** Which windows are old, recent or yet to come was decided by a wrong time, so it is decided again as at a start. */
+    /** Which windows are old, recent or yet to come was decided by a time that was wrong or is long past, so it is decided again as at a start. */
     void onTimeCorrected() {
         old = old.startingFrom(finalBefore());
         coming = null;
@@ -469,6 +475,10 @@ public final class LiveQueryState {
                 .filter(window -> !sharedPlan.pendingAnswers().containsKey(window))
                 .flatMap(window -> sharedPlan.finalAnswer(window, finals).stream())
                 .findFirst();
+    }
+
+    private boolean hasMissed(Span window, long time) {
+        return has(window) && window.end() <= time - RECENT_MILLIS;
     }
 
     private boolean hasRoom() {

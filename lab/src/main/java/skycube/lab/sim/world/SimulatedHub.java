@@ -199,7 +199,9 @@ public final class SimulatedHub {
     /** The hub, if a client would get an answer from it now. */
     public Optional<Hub> serving() {
         return Optional.ofNullable(hub)
-                .filter(it -> machine.isRunning() && it.waitingFor().isEmpty());
+                .filter(it -> machine.isRunning()
+                        && !machine.isBusy()
+                        && it.waitingFor().isEmpty());
     }
 
     /** All that the running hub keeps reachable, without its disk. Its windows are the instances of their classes. */

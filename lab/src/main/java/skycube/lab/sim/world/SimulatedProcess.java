@@ -63,6 +63,11 @@ public final class SimulatedProcess {
         return isUp() && !paused;
     }
 
+    /** Whether its endpoint's thread is in a long turn. */
+    boolean isBusy() {
+        return busy;
+    }
+
     /** Whether it is without power, so that it does not even refuse connections. */
     boolean isDark() {
         return dark;

@@ -29,6 +29,7 @@ final class Socket implements Connection {
     private long queuedBytes;
     private int sentOfMessage;
     private long heardAt = Now.LONG_AGO;
+    private long heardBytes;
     private Moment messageArrival = Moment.exactly(Now.LONG_AGO);
 
     /** The receipts in the queue that share the next message's write, and so cost only their length beyond their bytes. */
@@ -75,6 +76,11 @@ final class Socket implements Connection {
     @Override
     public long heardAt() {
         return heardAt;
+    }
+
+    @Override
+    public long heardBytes() {
+        return heardBytes;
     }
 
     @Override
@@ -151,6 +157,7 @@ final class Socket implements Connection {
         Socket receiver = requireNonNull(other);
         return () -> {
             if (receiver.isOpen()) {
+                receiver.heardBytes += bytes;
                 receiver.receive(finished);
             } else if (network.hasPath(receiver.owner, owner, route)) {
                 breakAfter(way.delayMillis());
