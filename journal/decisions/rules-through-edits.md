@@ -12,6 +12,7 @@ Area: the hub.
 | When does an alert end whose labels are gone? | At the first new answer, or like any other | Like any other. The first is a special case, and races with the old definition's last window |
 | Old and new windows end side by side after a window is shortened. Which counts? | The newer, the later to be judged, or either | Either. The newer alone drops the old windows, which the manual promises to judge. The later one flaps. So runs are kept for each rhythm, and a page ends only when no rhythm holds it |
 | How does `for` cross a change of rhythm? | Start anew, or go on from a run that reaches the new one | It goes on, also across the gap before a longer window's first end |
-| What judges the gap before a longer sliding window is full? | Its young first window, that window once it is as long as the old ones, or nothing | Nothing. Both others judge a ratio on less than its span, which was the false page. Windows that begin before the edit would close the gap, but a start has only one definition |
+| What judges the gap before a longer sliding window is full? | Its young first window, nothing, windows that begin before the edit, or one-time questions | Questions (`LeadInWindows`). The young window judges a ratio on less than its span, which was the false page. My first fix judged nothing, which blinds a rule for an hour after an edit from a minute to an hour. Earlier windows cannot be added, since a start has one definition |
+| How often is such a question asked? | Every 10 s, or once a slide | Once a slide, since each makes every site read a whole window. So a page can be a slide late there |
 
 **The stored form is unchanged.** An alert is stored with its group under the definition that last had its row, which its window's end identifies. If two definitions have that end, the stored page's labels decide.

@@ -4,23 +4,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
+import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
 import skycube.hub.model.JudgedWindows;
+import skycube.hub.model.QueryHistories;
 import skycube.hub.model.QueryHistory;
 import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.SiteShares;
 import skycube.outer.cut.RowLocations;
 import skycube.outer.hub.CompiledQuery;
+import skycube.outer.hub.OtherWindowAsker;
 import skycube.outer.hub.StandingAnswerService;
 import skycube.wire.Fleet;
 import skycube.wire.OverdueProducers;
@@ -30,11 +35,17 @@ import skycube.wire.QueryDefinition;
 public record HubAnswerFeed(
         Hub hub,
         Streams streams,
+        Questions questions,
         Predicate<QueryDefinition> hasUpperLimit,
         Function<QueryDefinition, RowLocations> locations,
         Function<QueryDefinition, Optional<QuerySuspension>> outerFailures,
         Predicate<QueryDefinition> knowsSites)
         implements AnswerFeed {
+    /** As {@link OtherWindowAsker#ask}. */
+    public interface Questions {
+        CompletableFuture<Answer> ask(Hub hub, QueryDefinition query, Span window, Now now);
+    }
+
     /** As {@link Hub#follow}. */
     public interface Streams {
         boolean follow(
@@ -46,6 +57,7 @@ public record HubAnswerFeed(
         this(
                 hub,
                 Hub::follow,
+                OtherWindowAsker::askSites,
                 query -> CompiledQuery.of(hub.schema(), query).hasUpperLimit(),
                 query -> CompiledQuery.of(hub.schema(), query).locations(),
                 _ -> Optional.empty(),
@@ -56,6 +68,7 @@ public record HubAnswerFeed(
         this(
                 hub,
                 standing::followRule,
+                standing.otherWindows()::ask,
                 standing::hasUpperLimit,
                 standing::locationsOf,
                 standing::failuresOf,
@@ -164,6 +177,21 @@ public record HubAnswerFeed(
     @Override
     public SiteShares shares() {
         return hub.siteShares();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(QueryDefinition query, Span window, Now now) {
+        return questions.ask(hub, query, window, now);
+    }
+
+    @Override
+    public boolean readsLaterUpperLimit(QueryDefinition query) {
+        QueryHistories histories = hub.histories();
+        return histories.upstreamOf(query.sources()).stream()
+                .flatMap(source -> histories.of(source).periods().stream())
+                .filter(period -> !period.isSettled())
+                .map(DefinitionPeriod::definition)
+                .anyMatch(source -> source.createdAt() > query.createdAt() && hasUpperLimit.test(source));
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class Alerting {
     private final HubReturnDetector returnDetector = new HubReturnDetector();
     private final DeferredTasks deferred;
     private final RuleFailureAlerts failures;
+    private final LeadInWindows leadIns;
     private final Map<String, RuleRunner> runners = new TreeMap<>();
     /** The id of each query that has a rule, by its name. */
     private final Map<String, Long> ruleIds = new TreeMap<>();
@@ -83,6 +84,7 @@ public final class Alerting {
     public Alerting(
             AnswerFeed feed, Store store, Workers workers, int receivers, long memoryBytes, Supplier<Now> clock) {
         this.feed = feed;
+        leadIns = new LeadInWindows(feed);
         deferred = new DeferredTasks(() -> returnDetector.isUnsureWhatItMissed(feed.twinPresentSince(), clock.get()));
         parts = new RuleRunner.Parts(
                 new Workers(deferred.before(workers.small()), deferred.before(workers.large()), workers.disk()),
@@ -140,6 +142,8 @@ public final class Alerting {
         readTwinJudged(feed.takeTwinJudged());
         if (isStatusDue) {
             checkRules(now);
+            leadIns.poll(runners.values(), now);
+
             takeBackFromTwin();
             runners.values().forEach(runner -> runner.leavePagesToTwin(now));
             savePages();

@@ -5,9 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import skycube.cube.Column;
 import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
@@ -92,6 +95,12 @@ public interface AnswerFeed {
      * @param from if present, it gets all the windows that start from then on, and no others
      */
     boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now);
+
+    /** Whether a query whose answers that one reads has gained an upper limit by an edit since it was cut. Any thread may ask. */
+    boolean readsLaterUpperLimit(QueryDefinition query);
+
+    /** Answers a window that the definition does not have, as a one-time question would. It does not wait for missing sites. */
+    CompletableFuture<Answer> ask(QueryDefinition query, Span window, Now now);
 
     /** From which start on this hub has itself made finals of the query since it started, if it has. */
     OptionalLong ownFinalsFrom(QueryDefinition query);

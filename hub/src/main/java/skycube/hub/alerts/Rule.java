@@ -2,6 +2,7 @@ package skycube.hub.alerts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -30,6 +31,17 @@ record Rule(
     /** That of a query whose windows have always had that rhythm. */
     Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
         this(name, settings, shape, windows, createdAt, Long.MIN_VALUE);
+    }
+
+    /** The same for a query whose rows may be there for want of any site's records. */
+    Rule withUpperLimit() {
+        return new Rule(
+                name,
+                settings,
+                new AnswerFeed.Shape(shape.groupColumns(), true, Map.of(), shape.knowsSites()),
+                windows,
+                createdAt,
+                earlierEnd);
     }
 
     /** Whether those can be the texts of one of its groups, as {@link #labelsOf} takes them. */

@@ -13,6 +13,7 @@ import skycube.cube.WindowSeries;
 import skycube.hub.model.Answer;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.QueryHistory;
+import skycube.wire.AlertRule;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -79,16 +80,42 @@ final class RuleHistory {
 
     /** It is empty if no rule judges that window, or if an edit has given the window another definition since the answer was made. */
     Optional<Rule> ruleFor(Answer answer) {
-        readHistory();
-        return ruleOf(definitionAt(answer.window().start(), history))
+        return ruleFor(definitionAt(answer.window().start(), feed.historyOf(knownRule)))
                 .filter(rule -> rule.windows().length() == answer.window().length()
                         && answer.columns().containsAll(rule.shape().groupColumns()));
+    }
+
+    Optional<Rule> ruleFor(QueryDefinition definition) {
+        readHistory();
+        return ruleOf(definition)
+                .map(rule -> !rule.shape().hasUpperLimit() && feed.readsLaterUpperLimit(definition)
+                        ? rule.withUpperLimit()
+                        : rule);
+    }
+
+    /** The gap before a sliding definition's first window that has begun by that time, unless that window has ended. Any thread may ask. */
+    Optional<LeadInWindows.Gap> gapAt(long time) {
+        QueryHistory known = feed.historyOf(knownRule);
+        return known.periods().reversed().stream()
+                .takeWhile(period -> period.from() + QueryDefinition.MAX_WINDOW_MILLIS > time)
+                .filter(period -> period.from() < period.until())
+                .map(DefinitionPeriod::definition)
+                .filter(definition -> definition.replacement().isPresent()
+                        && definition.alert().isPresent()
+                        && definition.windows().overlaps()
+                        && time
+                                < definition.windows().first()
+                                        + definition.windows().length())
+                .map(definition -> new LeadInWindows.Gap(
+                        definition, Math.max(definition.createdAt(), lastEndBefore(definition.windows(), known))))
+                .filter(gap -> gap.after() < time)
+                .findFirst();
     }
 
     /** @param paged the labels of the rule's stored pages, which tell apart definitions that have windows with equal ends */
     RuleState restore(Optional<StoredRuleState> stored, Set<SortedMap<String, String>> paged) {
         readHistory();
-        Rule first = ruleOf(firstRule()).orElseThrow();
+        Rule first = ruleOf(firstRuleOf(history)).orElseThrow();
         return stored.map(state -> new RuleState(first, state, alert -> ruleOf(alert, paged)))
                 .orElseGet(() -> new RuleState(first));
     }
@@ -131,36 +158,45 @@ final class RuleHistory {
     }
 
     /** The definition since which the query has been a rule. */
-    private QueryDefinition firstRule() {
-        return history.periods().reversed().stream()
+    private QueryDefinition firstRuleOf(QueryHistory known) {
+        return known.periods().reversed().stream()
                 .map(DefinitionPeriod::definition)
                 .takeWhile(definition -> definition.alert().isPresent())
                 .reduce((_, earlier) -> earlier)
                 .orElse(knownRule);
     }
 
+    private static Optional<AlertRule> settingsOf(QueryDefinition definition, QueryDefinition firstRule) {
+        return definition
+                .alert()
+                .or(() -> firstRule
+                        .alert()
+                        .filter(_ -> definition.sql().equals(firstRule.sql())
+                                && definition.windows().length()
+                                        == firstRule.windows().length()));
+    }
+
     private Optional<Rule> ruleOf(QueryDefinition definition) {
         return rules.computeIfAbsent(definition.id(), _ -> {
-            QueryDefinition first = firstRule();
+            QueryDefinition first = firstRuleOf(history);
             WindowSeries windows = windowsUpTo(definition, history);
-            boolean isLikeFirst = definition.sql().equals(first.sql())
-                    && windows.length() == first.windows().length();
-            return definition
-                    .alert()
-                    .or(() -> first.alert().filter(_ -> isLikeFirst))
+            return settingsOf(definition, first)
                     .map(settings -> new Rule(
                             name,
                             settings,
                             shapes.computeIfAbsent(definition.id(), _ -> feed.shapeOf(definition)),
                             windows,
                             first.createdAt(),
-                            lastEndBefore(windows)));
+                            lastEndBefore(windows, history)));
         });
     }
 
-    private long lastEndBefore(WindowSeries windows) {
-        return history.periods().stream()
+    /** The last end of the windows that begin before those, and that a rule judges. It is the least long if there are none. */
+    private long lastEndBefore(WindowSeries windows, QueryHistory known) {
+        QueryDefinition first = firstRuleOf(known);
+        return known.periods().stream()
                 .filter(period -> period.from() < period.until() && period.until() <= windows.first())
+                .filter(period -> settingsOf(period.definition(), first).isPresent())
                 .mapToLong(period -> {
                     WindowSeries own = period.definition().windows();
                     return own.startingFrom(period.until()).first() - own.slide() + own.length();

@@ -1,10 +1,13 @@
 package skycube.hub.alerts;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,6 +37,8 @@ final class RuleRunner {
             Supplier<Now> clock,
             FailureBoundary failures) {}
 
+    private record LeadIn(QueryDefinition definition, Answer answer) {}
+
     private final String owner;
     private final String name;
     private final RuleHistory history;
@@ -41,6 +46,9 @@ final class RuleRunner {
     private final AnswerInbox inbox;
     /** The windows whose final answers were copied from the other hub, until they are judged. */
     private final Set<Span> copied = ConcurrentHashMap.newKeySet();
+
+    /** The answers of {@linkplain LeadInWindows lead-in windows} that it has yet to judge. */
+    private final Queue<LeadIn> leadIns = new ConcurrentLinkedQueue<>();
 
     /** The newest definition. */
     private volatile QueryDefinition query;
@@ -222,6 +230,15 @@ final class RuleRunner {
         schedule();
     }
 
+    Optional<LeadInWindows.Gap> gapAt(long time) {
+        return history.gapAt(time);
+    }
+
+    void offerLeadIn(QueryDefinition definition, Answer answer) {
+        leadIns.add(new LeadIn(definition, answer));
+        wake();
+    }
+
     /** Has it look at the time, although no answer has come. */
     synchronized void wake() {
         isWoken = true;
@@ -288,6 +305,11 @@ final class RuleRunner {
         takeTakenBack()
                 .ifPresent(start ->
                         current.onTakenBack(start + history.windowsAt(start).length()));
+        while (leadIns.poll() instanceof LeadIn(QueryDefinition definition, Answer earlier)) {
+            history.ruleFor(definition)
+                    .ifPresent(rule ->
+                            current.judge(rule, earlier, hub, parts.index().room()));
+        }
         if (answer != null && history.ruleFor(answer).orElse(null) instanceof Rule rule) {
             boolean isCopy = answer.isFinal() && copied.remove(answer.window());
             judge(rule, answer, current, isCopy ? hub.ofCopiedFinal() : hub);

@@ -27,9 +27,9 @@ final class RunsOfEachRhythm {
             runs = new TrueWindowRuns(windows.slide());
         }
 
-        /** The end of the query's window before that one. */
+        /** The end of the query's window before that one. A lead-in window counts only if it has proved the row absent. */
         long before(long window) {
-            boolean isFirst = window == windows.first() + windows.length();
+            boolean isFirst = window <= windows.first() + windows.length() && absentIn <= earlierEnd;
             return Math.min(window - windows.slide(), isFirst ? earlierEnd : Long.MAX_VALUE);
         }
 

@@ -184,7 +184,7 @@ public final class CatalogWriter {
     }
 
     public QueryDescriber describer() {
-        return new QueryDescriber(answers.plans(), answers.costlyViews(), links.sites(), polledAt.get());
+        return new QueryDescriber(answers.plans(), answers.costlyViews(), links.sites(), lookups(), polledAt.get());
     }
 
     /** Adds an upload that comes after all others of its name, or says why there is no room for it. A deletion needs none. */

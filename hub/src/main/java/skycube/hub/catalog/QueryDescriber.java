@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,7 +18,9 @@ import skycube.hub.answers.CostlyViews;
 import skycube.hub.answers.windows.SharedPlans;
 import skycube.hub.links.SiteReceiverRegistry;
 import skycube.hub.model.CpuMeter;
+import skycube.hub.model.LookupIndex;
 import skycube.hub.model.QueryCost;
+import skycube.hub.model.QuerySuspension;
 import skycube.hub.model.StandingQuery;
 import skycube.wire.QueryDefinition;
 
@@ -29,12 +32,15 @@ public final class QueryDescriber {
     private final SharedPlans plans;
     private final CostlyViews costlyViews;
     private final SiteReceiverRegistry sites;
+    private final LookupIndex lookups;
     private final Now now;
 
     private final Map<Long, Integer> usersByView = new HashMap<>();
     private @Nullable LongUnaryOperator bytesByView;
 
-    public QueryDescriber(SharedPlans plans, CostlyViews costlyViews, SiteReceiverRegistry sites, Now now) {
+    public QueryDescriber(
+            SharedPlans plans, CostlyViews costlyViews, SiteReceiverRegistry sites, LookupIndex lookups, Now now) {
+        this.lookups = lookups;
         this.costlyViews = costlyViews;
         this.plans = plans;
         this.sites = sites;
@@ -116,7 +122,19 @@ public final class QueryDescriber {
                 parts.stream()
                         .flatMap(part -> plans.suspensionOf(part).stream())
                         .findFirst()
-                        .or(() -> costlyViews.suspensionOf(idsOf(views))));
+                        .or(() -> costlyViews.suspensionOf(idsOf(views)))
+                        .or(() -> lackOfLookup(definition)));
+    }
+
+    private Optional<QuerySuspension> lackOfLookup(QueryDefinition definition) {
+        return definition
+                .cut()
+                .filter(cut -> cut.hasOuterSql()
+                        && cut.lookups().stream()
+                                .anyMatch(id -> lookups.whole(id).isEmpty()))
+                .map(_ -> new QuerySuspension(
+                        "this hub lacks its version of a lookup. If that lasts, replace the query by its own text",
+                        List.of()));
     }
 
     private SortedMap<String, Long> bytesOf(List<SharedPlans.PartView> views, boolean isBySite) {

@@ -67,14 +67,15 @@ public final class LookupIndex {
         return Optional.ofNullable(byId.get(id)).filter(LookupUpload::isWhole);
     }
 
-    /** Whether a lookup that the query reads has a newer version. */
+    /** Whether a lookup that the query reads has a newer version, or is gone. A query that got a 503 can arrive after its version was cleared away. */
     public boolean hasOutdated(QueryDefinition query) {
         return query.cut().stream()
                 .flatMap(cut -> cut.lookups().stream())
-                .anyMatch(id -> whole(id)
-                        .flatMap(upload -> current(upload.name()))
-                        .filter(newest -> newest.id() != id)
-                        .isPresent());
+                .anyMatch(id -> !byId.containsKey(id)
+                        || whole(id)
+                                .flatMap(upload -> current(upload.name()))
+                                .filter(newest -> newest.id() != id)
+                                .isPresent());
     }
 
     public boolean isCurrent(long id) {

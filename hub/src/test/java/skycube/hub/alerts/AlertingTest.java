@@ -14,14 +14,17 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.cube.WindowSeries;
 import skycube.hub.MemoryStore;
 import skycube.hub.answers.policy.MadeUpKnowledge;
+import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
 import skycube.hub.model.FailureBoundary;
 import skycube.hub.model.HubStatus;
@@ -386,6 +389,16 @@ class AlertingTest implements AnswerFeed {
     @Override
     public Optional<String> failureOf(String name, Now now) {
         return Optional.empty();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(QueryDefinition query, Span window, Now now) {
+        throw new AssertionError("no rule was edited");
+    }
+
+    @Override
+    public boolean readsLaterUpperLimit(QueryDefinition query) {
+        return false;
     }
 
     @Override

@@ -54,6 +54,16 @@ class LookupUploadManagerTest {
     }
 
     @Test
+    void aQueryThatArrivesAfterItsVersionWasClearedAwayIsOutdated() {
+        long cleared = upload("names", new byte[] {1}, 10);
+        upload("names", new byte[] {2}, 20);
+        clear(true);
+        clear(true);
+
+        assertThat(keeper.index().hasOutdated(addQueryOver(cleared))).isTrue();
+    }
+
+    @Test
     void aDeletedLookupNeverComesBackWhileItsUploadsAreClearedAway() {
         long used = upload("names", new byte[] {1}, 10);
         upload("names", new byte[0], 20);

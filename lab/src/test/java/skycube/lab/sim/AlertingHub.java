@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import skycube.app.alerts.HubAnswerFeed;
@@ -252,6 +253,16 @@ final class AlertingHub {
         @Override
         public Optional<String> failureOf(String name, Now now) {
             return real.failureOf(name, now);
+        }
+
+        @Override
+        public CompletableFuture<Answer> ask(QueryDefinition query, Span window, Now now) {
+            return real.ask(query, window, now);
+        }
+
+        @Override
+        public boolean readsLaterUpperLimit(QueryDefinition query) {
+            return real.readsLaterUpperLimit(query);
         }
 
         @Override

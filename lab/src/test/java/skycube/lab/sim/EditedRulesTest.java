@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.RuleTrial.Requests;
 import skycube.testing.Slow;
 
@@ -71,6 +72,53 @@ class EditedRulesTest {
         trial.hubs().runUntil(160);
 
         assertThat(trial.pagesOf("rate")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RATE,
+                "SELECT domain, count(DISTINCT path) AS paths FROM requests GROUP BY 1 HAVING countif(status >= 500) > 0.3 * count(*)",
+                """
+        SELECT domain FROM answers.health WHERE window_end > now() - INTERVAL 2 MINUTE
+        GROUP BY 1 HAVING sum(errors) > 0.3 * sum(hits)"""
+            })
+    void aLongerWindowIsJudgedOnItsWholeSpanBeforeItsFirstOneIsFull(String sql) throws InterruptedException {
+        RuleTrial trial = failing(170, 220);
+        trial.putAt(
+                20,
+                query(
+                        "health",
+                        "SELECT domain, count(*) AS hits, countif(status >= 500) AS errors FROM requests GROUP BY 1",
+                        5,
+                        5));
+        trial.putAt(100, rule("rate", RATE, 10, 10, 0));
+        trial.putAt(145, rule("rate", sql, 120, 5, 0));
+        trial.hubs().runUntil(240);
+
+        assertThat(trial.pagesOf("rate")).singleElement().matches(second -> 204 <= second && second <= 170 + 36 + 15);
+    }
+
+    @Test
+    void aSlidingQueryThatBecomesARuleWithOtherSqlPagesAtItsNextSlide() throws InterruptedException {
+        RuleTrial trial = failing(0, 200);
+        trial.putAt(20, query("errors", "SELECT domain, count(*) AS n FROM requests GROUP BY 1", 60, 5));
+        trial.putAt(90, rule("errors", BY_DOMAIN, 60, 5, 0));
+        trial.hubs().runUntil(105);
+
+        assertThat(trial.pagesOf("errors")).hasSize(1);
+    }
+
+    @Test
+    void aRuleWaitsForCompleteWindowsOnceItsSourceHasGainedAnUpperLimit() throws InterruptedException {
+        RuleTrial trial = failing(0, 0);
+        String odd = "SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n ";
+        trial.putAt(20, query("odd", odd + "> 1000", 20, 20));
+        trial.putAt(25, rule("any", "SELECT domain FROM answers.odd WHERE window_end = now() GROUP BY 1", 20, 20, 0));
+        trial.putAt(55, query("odd", odd + "< 300", 20, 20));
+        trial.hubs().runUntil(120);
+
+        assertThat(trial.pagesOf("any")).isEmpty();
     }
 
     @Test

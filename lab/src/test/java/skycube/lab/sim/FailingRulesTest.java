@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.RuleTrial.Requests;
+import skycube.site.Retention;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 
@@ -59,6 +61,19 @@ class FailingRulesTest {
         trial.hubs().runUntil(120);
 
         assertThat(trial.pagesOf("dark")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "no window is judged that begins before the oldest records", failsWith = "the pages")
+    void aSlidingRuleThatReachesBackFurtherThanTheRecordsPagesOrSaysThatItCannot() throws InterruptedException {
+        var trial = new RuleTrial(second -> List.of(new Requests("shop", second >= 1_500 ? 500 : 200, 1, 1)));
+        trial.hubs().world().sites().forEach(site -> site.expireAfter(new Retention(960_000, 960_000, 960_000)));
+        trial.putAt(
+                1_500,
+                rule("errors", "SELECT path FROM requests GROUP BY 1 HAVING countif(status >= 500) > 5", 1_440, 60, 0));
+        trial.hubs().run(90);
+
+        assertThat(trial.pages()).as("the pages").isNotEmpty();
     }
 
     private static RuleTrial withoutBytesAt(IntPredicate isEmpty) throws InterruptedException {

@@ -18,6 +18,7 @@ import skycube.hub.model.RegistrationResult;
 import skycube.outer.ReaderScope;
 import skycube.outer.UnansweredException;
 import skycube.outer.hub.QueryDependencies;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.QueryDefinition;
 
@@ -90,6 +91,24 @@ class LookupRenewalTest {
 
         assertThat(trial.hubs().<RegistrationResult>call(EAST, (hub, now) -> hub.register(usage, now)))
                 .isInstanceOf(RegistrationResult.Registered.class);
+    }
+
+    @Test
+    @KnownBug(
+            value = "an old definition's finals are computed from its lookup, which only the catalog keeps",
+            failsWith = "the versions in the catalog")
+    void anOldVersionLeavesTheCatalogOnceItsWindowsAreFinal() throws InterruptedException {
+        String sql =
+                "SELECT upper(owner) AS who, count(DISTINCT path) AS n FROM requests JOIN owners USING (domain) GROUP BY 1";
+        client.putLookup("owners", "domain,owner\na,ann\n");
+        trial.putAt(20, query("usage", sql, 10, 10));
+        client.putLookup("owners", "domain,owner\na,bob\n");
+        trial.putAt(45, query("usage", sql, 10, 10));
+        trial.hubs().run(300);
+
+        assertThat(trial.hubs().hub(EAST).lookups().all())
+                .as("the versions in the catalog")
+                .hasSize(1);
     }
 
     private void addDimension(String name) {

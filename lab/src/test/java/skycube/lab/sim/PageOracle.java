@@ -26,10 +26,11 @@ final class PageOracle {
     record Model(int lookBack, boolean waitsForEnd, boolean hasPath) {}
 
     /**
+     * @param order it is greater for a later definition, and then for a later end
      * @param follows the end of the window before it
      * @param trueAt from when it can be seen to have the row
      */
-    private record Window(int start, int follows, int end, Optional<Integer> trueAt) {}
+    private record Window(int order, int follows, int end, Optional<Integer> trueAt) {}
 
     /** Windows that have the row, with no gap between them. */
     private record Run(List<Window> windows) {
@@ -79,17 +80,23 @@ final class PageOracle {
             WindowSeries series = period.definition().windows();
             int slide = (int) (series.slide() / 1_000);
             int length = (int) (series.length() / 1_000);
-            for (int start = second(period.from()); at(start) < period.until() && start < until; start += slide) {
+            int first = second(period.from());
+            // The windows that would end between the last old one and the first new one are judged too, once they have
+            // ended.
+            boolean hasLeadIn = lastEnd != Integer.MIN_VALUE && series.overlaps() && period.from() < period.until();
+            int from = hasLeadIn ? Math.min(first, lastEnd + slide - length) : first;
+            for (int start = from; at(start) < period.until() && start < until; start += slide) {
                 int end = start + length;
+                boolean waitsForEnd = model.waitsForEnd || start < first;
                 Optional<Integer> trueAt = IntStream.range(end - model.lookBack, end)
                         .filter(fails)
                         .skip(1)
                         .boxed()
                         .findFirst()
                         .filter(_ -> givesLabels.test(model))
-                        .map(second -> model.waitsForEnd ? end : Math.max(second, end - slide));
+                        .map(second -> waitsForEnd ? end : Math.max(second, end - slide));
                 windows.add(new Window(
-                        start,
+                        Math.max(start, first) * 1_000 + end,
                         lastEnd == Integer.MIN_VALUE ? end - slide : Math.min(end - slide, lastEnd),
                         end,
                         trueAt));
@@ -135,7 +142,10 @@ final class PageOracle {
             violations.add("the page of " + own.getLast() + " never ends");
             return;
         }
-        int lastStart = own.get(own.size() - 2);
+        // An Alertmanager that was down sees neither the end of one run's page nor the start of the next.
+        int lastStart = Math.max(
+                own.get(own.size() - 2),
+                possible.size() > 1 ? afterFaults.applyAsInt(possible.getLast().trueAt() + wait) : 0);
         int latest = Math.max(afterFaults.applyAsInt(resolvedBy), afterFaults.applyAsInt(lastStart + LATE_PAGE))
                 + PROMISED_DELAY;
         int earliest = possible.stream()
@@ -152,7 +162,7 @@ final class PageOracle {
     private Optional<Integer> deadlineOf(Run run) {
         int since = Math.min(afterFaults.applyAsInt(run.trueAt()) + PROMISED_DELAY, run.firstEnd());
         int newestEnd =
-                run.windows.stream().max(Comparator.comparingInt(Window::start)).orElseThrow().end;
+                run.windows.stream().max(Comparator.comparingInt(Window::order)).orElseThrow().end;
         return run.windows.stream()
                 .filter(window -> since + wait <= window.end && window.end <= newestEnd)
                 .map(window -> Math.max(window.trueAt.orElseThrow(), wait == 0 ? 0 : since + wait))
@@ -169,9 +179,9 @@ final class PageOracle {
     /** The end of the last window that must be judged before the run's page can end. */
     private int resolvingEnd(Run run) {
         Window last =
-                run.windows.stream().max(Comparator.comparingInt(Window::start)).orElseThrow();
+                run.windows.stream().max(Comparator.comparingInt(Window::order)).orElseThrow();
         return windows.stream()
-                .filter(window -> window.end > run.lastEnd() && window.start > last.start)
+                .filter(window -> window.end > run.lastEnd() && window.order > last.order)
                 .mapToInt(Window::end)
                 .findFirst()
                 .orElseThrow();

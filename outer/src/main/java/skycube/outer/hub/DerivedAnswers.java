@@ -102,6 +102,19 @@ final class DerivedAnswers {
                 .orElseThrow();
     }
 
+    /** The answer for a window that the definition does not have. It is never final. */
+    Answer ofOtherWindow(QueryDefinition query, Span window) throws InterruptedException {
+        SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, ScanLimit.NONE, it, now));
+        CompiledQuery compiled = standing.compile(query);
+        DerivedCut cut = compiled.derived().orElseThrow();
+        try (var tables = new SourceTables(cut.sources())) {
+            SourceReader.Summaries read = sources.read(cut, window, state, tables);
+            requireEnoughWindows(compiled, read);
+            Answer part = partOf(window, read, tables, false, false, state, null, Positions.AS_READ);
+            return evaluator.answer(compiled, List.of(part)).answer();
+        }
+    }
+
     /** With {@code onlyFinal}, it runs no SQL for a window that is not final. */
     Outcome forScan(QueryDefinition query, long start, boolean onlyFinal, boolean mayBeExpired, ScanLimit limit)
             throws InterruptedException {

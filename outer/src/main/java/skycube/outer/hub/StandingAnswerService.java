@@ -252,6 +252,10 @@ public final class StandingAnswerService {
         evaluatorOfOwnRows.onWork(listener);
     }
 
+    public OtherWindowAsker otherWindows() {
+        return new OtherWindowAsker(hub, this, evaluator);
+    }
+
     /** Starts a child for the answers, so that their first reader need not wait for one. */
     public void prestart() {
         evaluator.prestart();
