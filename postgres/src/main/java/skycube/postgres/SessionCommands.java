@@ -41,8 +41,10 @@ final class SessionCommands {
 
     /** Whether it is one that {@link #run} takes. */
     static boolean isCommand(Statement statement) {
-        return statement.at(0).kind() == Token.Kind.WORD
-                && VERBS.contains(statement.at(0).value());
+        // Pools send CLOSE ALL. No cursor can be declared, so it has nothing to do.
+        return (statement.at(0).kind() == Token.Kind.WORD
+                        && VERBS.contains(statement.at(0).value()))
+                || statement.has(0, "close", "all");
     }
 
     boolean isInTransaction() {
@@ -64,6 +66,7 @@ final class SessionCommands {
         return new StatementResult.Done(
                 switch (verb) {
                     case "start" -> "START TRANSACTION";
+                    case "close" -> "CLOSE CURSOR ALL";
                     case "end" -> "COMMIT";
                     case "abort" -> "ROLLBACK";
                     default -> verb.toUpperCase(Locale.ROOT) + (last.is("all") && verb.startsWith("d") ? " ALL" : "");

@@ -281,4 +281,17 @@ class DriverTest {
                 .isInstanceOfSatisfying(
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
     }
+
+    @Test
+    void aPoolCanResetItsSessionAndADriverCanLookForAType() throws SQLException {
+        try (var connection = port.connect("")) {
+            assertThat(lines(connection, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"))
+                    .hasSize(1);
+            assertThat(
+                            lines(
+                                    connection,
+                                    "SELECT to_regtype('hstore') IS NULL, typname FROM pg_type WHERE oid = to_regtype('bigint')"))
+                    .containsExactly("t|int8");
+        }
+    }
 }

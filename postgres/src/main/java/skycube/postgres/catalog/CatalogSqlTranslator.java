@@ -22,6 +22,8 @@ final class CatalogSqlTranslator implements TokenRewriteRule {
             Map.entry("pg_type_is_visible", "true"),
             Map.entry("pg_is_in_recovery", "false"),
             Map.entry("pg_backend_pid", "0"),
+            Map.entry("pg_advisory_unlock_all", "''"),
+            Map.entry("to_regtype", "(SELECT oid FROM _types _t WHERE lower(%s) IN (_t.name, _t.spelling))"),
             Map.entry("pg_get_userbyid", "'skycube'"),
             Map.entry("pg_encoding_to_char", "'UTF8'"),
             Map.entry("pg_get_viewdef", "NULL::TEXT"),

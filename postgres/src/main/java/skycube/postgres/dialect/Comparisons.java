@@ -1,13 +1,17 @@
 package skycube.postgres.dialect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static skycube.postgres.dialect.ValueType.INEXACT;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import skycube.postgres.dialect.Expression.Form;
+import skycube.postgres.protocol.ArrayParameters;
+import skycube.postgres.protocol.PgType;
 
 /** Translates comparisons of rows, and of numerics that are not exact. */
 final class Comparisons {
@@ -19,6 +23,9 @@ final class Comparisons {
     private Comparisons() {}
 
     static Value translate(Value written) {
+        if (asList(written).orElse(null) instanceof Value list) {
+            return list;
+        }
         Value test = withoutPadding(written);
         int width = columnsOf(test.operand(0)).size();
         if (width > 1 && test.operands().stream().allMatch(row -> columnsOf(row).size() == width)) {
@@ -27,6 +34,42 @@ final class Comparisons {
         return ValueType.commonTo(test.operands()) == INEXACT && test.operands().size() > 1
                 ? ofInexact(test)
                 : Arithmetic.withRealsWidened(test);
+    }
+
+    /** {@code x = ANY('{1,2}')} and {@code x <> ALL('{1,2}')}, as an IN that sites can test. It is empty for any other test. */
+    private static Optional<Value> asList(Value test) {
+        boolean isIn = test.name().equals("=");
+        Value array = test.operands().getLast();
+        if (!(isIn || test.name().matches("<>|!="))
+                || !array.source().is(Form.CALL, isIn ? "any|some" : "all")
+                || array.operands().size() != 1) {
+            return Optional.empty();
+        }
+        Value left = test.operand(0);
+        if (left.type() == INEXACT) {
+            return Optional.empty();
+        }
+        return array.operand(0)
+                .text()
+                .flatMap(text -> ArrayParameters.elements(text.getBytes(UTF_8), 0, false))
+                .map(elements -> elements.stream()
+                        .map(element -> element.text() == null
+                                ? "NULL"
+                                : left.type().isBetween(ValueType.INTEGER, ValueType.DOUBLE)
+                                                && left.type() != ValueType.UNKNOWN
+                                                && element.spellsNumber()
+                                        ? element.as(PgType.NUMERIC).bareSql()
+                                        : Times.withConstantsRespelled(List.of(
+                                                        left,
+                                                        array.replacedByText(element.text())
+                                                                .typed(ValueType.UNTYPED)))
+                                                .getLast()
+                                                .sql())
+                        .collect(joining(", ")))
+                .map(list -> test.spelled(
+                        list.isEmpty()
+                                ? String.valueOf(!isIn)
+                                : "(" + left.delimited() + (isIn ? " IN (" : " NOT IN (") + list + "))"));
     }
 
     private static Value withoutPadding(Value test) {
