@@ -5,6 +5,8 @@ scrape_configs:
   - job_name: skycube
     scheme: https
     tls_config: {ca_file: ca.pem}
+    # Without a token, no metric names a query or a rule.
+    authorization: {credentials_file: prometheus.token}
     static_configs:
       - targets: ["east.example:7000", "west.example:7000", "fra-1.example:7010", "fra-2.example:7010", "fra-3.example:7010"]
   # Each shipper that runs with --metrics.

@@ -30,7 +30,7 @@ paths:
     get:
       tags: [hub, site]
       summary: The node's own metrics
-      description: They name sites and queries, but hold nothing from any record.
+      description: They hold nothing from any record, and name queries only to an operator's token.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}

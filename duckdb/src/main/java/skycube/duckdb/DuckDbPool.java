@@ -127,9 +127,14 @@ public final class DuckDbPool implements DuckDbSessions, AutoCloseable {
 
     /** Opens sessions for the owner of a token. One beyond the owner's {@link SharedCapacity share} of the children waits. */
     public DuckDbSessions shareOf(String owner) {
+        return shareOf(owner, false);
+    }
+
+    /** @param isUrgent whether they go before the waiting sessions that are not */
+    public DuckDbSessions shareOf(String owner, boolean isUrgent) {
         return (timeoutMillis, isAbandoned) -> {
             long began = System.nanoTime();
-            if (!shares.awaitPlace(owner, timeoutMillis, isAbandoned)) {
+            if (!shares.awaitPlace(owner, isUrgent, timeoutMillis, isAbandoned)) {
                 throw new DuckDbException(
                         UNAVAILABLE,
                         "this token's share of the " + limits.children() + " processes that run SQL is busy");

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import skycube.cube.OwnerShare;
 
 /**
@@ -17,7 +18,7 @@ import skycube.cube.OwnerShare;
 public final class SharedCapacity {
     private static final long POLL_MILLIS = 250;
 
-    private record Waiter(String owner, CountDownLatch served) {}
+    private record Waiter(String owner, boolean isUrgent, CountDownLatch served) {}
 
     private final long capacity;
     private final Map<String, Long> heldByOwner = new HashMap<>();
@@ -60,11 +61,17 @@ public final class SharedCapacity {
         held += amount;
     }
 
-    /** Takes one place, or returns false. Waiters are served in order, but one whose owner has its share holds up no other. */
+    /** Takes one place, or returns false. Waiters are served in order, but one whose owner has its share holds up no other, and a place passes to another owner if one waits. */
     public boolean awaitPlace(String owner, long timeoutMillis, BooleanSupplier isAbandoned)
             throws InterruptedException {
+        return awaitPlace(owner, false, timeoutMillis, isAbandoned);
+    }
+
+    /** @param isUrgent whether it goes before the waiters that are not, as a rule's work does. Its owner's share is the same */
+    public boolean awaitPlace(String owner, boolean isUrgent, long timeoutMillis, BooleanSupplier isAbandoned)
+            throws InterruptedException {
         long began = System.nanoTime();
-        var waiter = new Waiter(owner, new CountDownLatch(1));
+        var waiter = new Waiter(owner, isUrgent, new CountDownLatch(1));
         synchronized (this) {
             if (tryTake(owner, 1)) {
                 return true;
@@ -89,9 +96,15 @@ public final class SharedCapacity {
 
     public synchronized void giveBack(String owner, long amount) {
         take(owner, -amount);
+        serve(Waiter::isUrgent);
+        serve(waiter -> !waiter.owner.equals(owner));
+        serve(_ -> true);
+    }
+
+    private void serve(Predicate<Waiter> isNext) {
         for (Iterator<Waiter> rest = waiters.iterator(); rest.hasNext() && held < capacity; ) {
             Waiter waiter = rest.next();
-            if (tryTake(waiter.owner, 1)) {
+            if (isNext.test(waiter) && tryTake(waiter.owner, 1)) {
                 rest.remove();
                 waiter.served.countDown();
             }

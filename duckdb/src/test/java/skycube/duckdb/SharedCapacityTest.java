@@ -43,9 +43,30 @@ class SharedCapacityTest {
         assertThat(places.held()).isEqualTo(1);
     }
 
+    @Test
+    void aRuleGoesFirstAndThenAnotherOwnerThanTheLast() throws Exception {
+        var places = new SharedCapacity(1);
+        places.take("ada", 1);
+        FutureTask<Boolean> again = waiting(places, "ada");
+        FutureTask<Boolean> other = waiting(places, "bob");
+        FutureTask<Boolean> rule = waiting(places, "ada", true);
+
+        places.giveBack("ada", 1);
+        assertThat(rule.get()).isTrue();
+        places.giveBack("ada", 1);
+        assertThat(other.get()).isTrue();
+        places.giveBack("bob", 1);
+        assertThat(again.get()).isTrue();
+    }
+
     private static FutureTask<Boolean> waiting(SharedCapacity places, String owner) throws InterruptedException {
+        return waiting(places, owner, false);
+    }
+
+    private static FutureTask<Boolean> waiting(SharedCapacity places, String owner, boolean isUrgent)
+            throws InterruptedException {
         var isWaiting = new CountDownLatch(1);
-        var outcome = new FutureTask<>(() -> places.awaitPlace(owner, Long.MAX_VALUE, () -> {
+        var outcome = new FutureTask<>(() -> places.awaitPlace(owner, isUrgent, Long.MAX_VALUE, () -> {
             isWaiting.countDown();
             return false;
         }));

@@ -201,6 +201,7 @@ public final class OneTimeSqlRunner {
         }
         try (var tables = new QuestionTables()) {
             var limit = ScanLimit.of(
+                    scope.owner(),
                     Math.max(question.timeoutMillis(), SiteDialectCheck.outerMillis(question.timeoutMillis())),
                     isAbandoned);
             for (QueryCutter.TableUse use : result.tables()) {

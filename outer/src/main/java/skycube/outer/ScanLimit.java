@@ -3,13 +3,26 @@ package skycube.outer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Stops a question's work on the windows of {@code answers.NAME}, which comes before its SQL runs. What has been worked out stays stored. */
-public record ScanLimit(BooleanSupplier isAbandoned, BooleanSupplier isTimeUp) {
-    public static final ScanLimit NONE = new ScanLimit(() -> false, () -> false);
+/**
+ * Says for whom the windows of {@code answers.NAME} are read, and stops that work, which comes before the SQL runs. What has been worked out stays stored.
+ *
+ * @param owner whose share the work counts against
+ * @param isForRule whether a page may wait for it
+ */
+public record ScanLimit(String owner, boolean isForRule, BooleanSupplier isAbandoned, BooleanSupplier isTimeUp) {
+    /** For a standing query, which has no deadline. */
+    public static ScanLimit untimed(String owner, boolean isForRule, BooleanSupplier isAbandoned) {
+        return new ScanLimit(owner, isForRule, isAbandoned, () -> false);
+    }
 
-    static ScanLimit of(long millis, BooleanSupplier isAbandoned) {
+    static ScanLimit of(String owner, long millis, BooleanSupplier isAbandoned) {
         long began = System.nanoTime();
-        return new ScanLimit(isAbandoned, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) > millis);
+        return new ScanLimit(
+                owner, false, isAbandoned, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) > millis);
+    }
+
+    public boolean isOver() {
+        return isAbandoned.getAsBoolean() || isTimeUp.getAsBoolean();
     }
 
     public void requireClient() {

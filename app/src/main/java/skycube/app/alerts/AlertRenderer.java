@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import skycube.app.http.HttpCall;
 import skycube.app.http.Json;
 import skycube.app.http.Metrics;
@@ -71,33 +73,43 @@ public final class AlertRenderer {
                         .put("backlog", sender.backlog()));
     }
 
-    /** Metrics need no token, so they have no label that comes from a record. */
+    /** No label comes from a record. If the scrape may name no query, all rules count as one with an empty name. */
     public void report(Metrics metrics) {
-        for (RuleAlerts rule : alerting.current()) {
-            for (Alert.State state : Alert.State.values()) {
-                metrics.gauge(
-                        "skycube_alerts",
-                        "Alerts of the rules that have any.",
-                        rule.count(state),
-                        "alert",
-                        rule.name(),
-                        "state",
-                        word(state));
-            }
-            metrics.gauge(
-                    "skycube_alerts_left_out",
-                    "True rows that have no alert because of the rule's cap.",
-                    rule.more(),
-                    "alert",
-                    rule.name());
-            metrics.gauge(
-                    "skycube_alerts_waiting_for",
-                    "Sites without which some of the rule's rows cannot be judged.",
-                    rule.waitingFor().size(),
-                    "alert",
-                    rule.name());
-        }
+        alerting.current().stream()
+                .collect(Collectors.groupingBy(
+                        rule -> metrics.mayNameQueries() || Alerting.isOwnAlert(rule.name()) ? rule.name() : "",
+                        TreeMap::new,
+                        Collectors.toList()))
+                .forEach((name, rules) -> report(name, rules, metrics));
         senders.stream().map(AlertmanagerSender::status).forEach(sender -> report(sender, metrics));
+    }
+
+    private static void report(String name, List<RuleAlerts> rules, Metrics metrics) {
+        for (Alert.State state : Alert.State.values()) {
+            metrics.gauge(
+                    "skycube_alerts",
+                    "Alerts of the rules that have any.",
+                    rules.stream().mapToLong(rule -> rule.count(state)).sum(),
+                    "alert",
+                    name,
+                    "state",
+                    word(state));
+        }
+        metrics.gauge(
+                "skycube_alerts_left_out",
+                "True rows that have no alert because of the rule's cap.",
+                rules.stream().mapToLong(RuleAlerts::more).sum(),
+                "alert",
+                name);
+        metrics.gauge(
+                "skycube_alerts_waiting_for",
+                "Sites without which some of the rule's rows cannot be judged.",
+                rules.stream()
+                        .flatMap(rule -> rule.waitingFor().stream())
+                        .distinct()
+                        .count(),
+                "alert",
+                name);
     }
 
     private static void report(AlertmanagerSender.Status sender, Metrics metrics) {

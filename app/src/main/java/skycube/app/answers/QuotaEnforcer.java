@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Span;
 import skycube.hub.model.Answer;
+import skycube.hub.model.QueryHistory;
 import skycube.outer.PartAnswerSource;
 import skycube.outer.Quota;
 import skycube.outer.ReaderScope;
@@ -28,6 +29,14 @@ public final class QuotaEnforcer {
     private static final long MINUTE_MILLIS = 60_000;
     /** For an owner with a limit on its questions. */
     private static final int MAX_UNDER_WAY = 8;
+
+    /** Each edit has both hubs go through all of the query's definitions on their own thread, so one query gets only so many in that time. */
+    private static final int MAX_EDITS = 100;
+
+    private static final int EDIT_MINUTES = 10;
+
+    /** For an owner with a limit on its queries. A sliding query's earlier definitions cost as much as queries until their windows end. */
+    private static final int MAX_OPEN_DEFINITIONS = 4;
 
     public interface LinkMeter {
         /** What the owner's standing queries and those other views have lately cost on all links. Each view counts once. */
@@ -105,6 +114,21 @@ public final class QuotaEnforcer {
                                 .count()
                         >= limit) {
             throw new Problem(422, "this token's quota is " + limit + " standing queries; delete one first");
+        }
+    }
+
+    /** It is 429 if that query has lately been edited too often. */
+    public static void requireRoomForEdit(ReaderScope scope, QueryHistory query, long time) {
+        if (query.editsSince(time - EDIT_MINUTES * MINUTE_MILLIS) >= MAX_EDITS) {
+            throw new Problem(
+                    429,
+                    "a query may be edited %d times in %d minutes; ask again later".formatted(MAX_EDITS, EDIT_MINUTES));
+        }
+        if (scope.quota().queries() != Quota.NO_LIMIT && query.openAt(time) >= MAX_OPEN_DEFINITIONS) {
+            throw new Problem(
+                    429,
+                    "%d definitions of this query have open windows, and this token's quota allows no more; ask again once some have ended"
+                            .formatted(MAX_OPEN_DEFINITIONS));
         }
     }
 

@@ -59,6 +59,16 @@ public final class HttpCall {
         return grant().owner();
     }
 
+    /** Whether the request has a token that may read everything, although its route may need none. */
+    boolean isFromOperator() {
+        try {
+            TokenGrant grant = grant();
+            return grant.role() != TokenGrant.Role.INGEST && grant.where().isEmpty();
+        } catch (Problem _) {
+            return false;
+        }
+    }
+
     /** Any thread may call it. */
     boolean isStillGrantedTo(String owner) {
         try {

@@ -19,6 +19,21 @@ public final class Metrics {
 
     private final Map<String, StringBuilder> families = new LinkedHashMap<>();
 
+    private final boolean mayNameQueries;
+
+    public Metrics() {
+        this(true);
+    }
+
+    Metrics(boolean mayNameQueries) {
+        this.mayNameQueries = mayNameQueries;
+    }
+
+    /** It is false for a scrape without an operator's token, whose reader must learn of no query and no owner. */
+    public boolean mayNameQueries() {
+        return mayNameQueries;
+    }
+
     public void gauge(String name, String help, double value, String... labels) {
         sample(name, "gauge", help, value, labels);
     }

@@ -90,13 +90,19 @@ public final class Routes {
     /** @param source adds the role's metrics to those of every process */
     public Routes metrics(NodeSetup node, Consumer<Metrics> source) {
         var disk = new DiskMetrics(node.data().path().toFile(), DISK_PATIENCE);
-        var shared = new RequestCoalescer<>(() -> scrape(node, source.andThen(disk::report)), SCRAPE_PAUSE);
+        Consumer<Metrics> all = source.andThen(disk::report);
+        var forOperators = new RequestCoalescer<>(() -> scrape(node, all, new Metrics(true)), SCRAPE_PAUSE);
+        var forOthers = new RequestCoalescer<>(() -> scrape(node, all, new Metrics(false)), SCRAPE_PAUSE);
         Access access = node.topology().privateMetrics() ? Access.OPERATOR : Access.PUBLIC;
-        return add("GET", "/metrics", access, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
+        return add(
+                "GET",
+                "/metrics",
+                access,
+                call -> call.reply(
+                        200, Metrics.CONTENT_TYPE, (call.isFromOperator() ? forOperators : forOthers).await(call)));
     }
 
-    private static byte[] scrape(NodeSetup node, Consumer<Metrics> source) {
-        var metrics = new Metrics();
+    private static byte[] scrape(NodeSetup node, Consumer<Metrics> source, Metrics metrics) {
         ProcessMetrics.report(node, metrics);
         source.accept(metrics);
         return metrics.toBytes();

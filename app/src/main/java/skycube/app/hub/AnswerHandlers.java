@@ -53,6 +53,11 @@ final class AnswerHandlers {
         ReaderScope scope = call.scope();
         OptionalLong id = QueryHandlers.id(call);
         ReadableQueries reader = sql.readableBy(scope);
+        if (scope.isLimited() && call.parameter("cursor") != null) {
+            // A pinned revision is served without its source, which would check this.
+            reader.requireReadable(hubCaller.ask(
+                    (_, _) -> QueryHandlers.history(reader, name, id).definitionAt(start)));
+        }
         pages.replyWithWindow(
                 call,
                 name,

@@ -63,7 +63,9 @@ final class HubMetrics {
                 .filter(site -> !site.isRetired() && !site.member().isDrainedAt(time))
                 .forEach(site -> report(site, metrics));
         status.sites().forEach(site -> reportDoubt(site, metrics));
-        statusCache.queries().forEach(query -> report(query, metrics));
+        if (metrics.mayNameQueries()) {
+            statusCache.queries().forEach(query -> report(query, metrics));
+        }
     }
 
     private static void report(SiteStatus site, Metrics metrics) {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.app.SystemClock;
 import skycube.app.alerts.AlertRuleJson;
 import skycube.app.answers.QuotaEnforcer;
 import skycube.app.http.HttpCall;
@@ -141,7 +142,7 @@ record QueryHandlers(
         if (hubCaller
                 .hub()
                 .definition(request.name())
-                .filter(holder -> holder.sql().equals(request.sql()) || !mayReplace.test(holder))
+                .filter(holder -> request.repeats(holder) || !mayReplace.test(holder))
                 .isEmpty()) {
             quotas.requireLinkBytes(scope);
         }
@@ -153,7 +154,16 @@ record QueryHandlers(
                             QuotaEnforcer.requireRoomForQuery(
                                     scope, hub.definitions().values());
                         },
-                        mayReplace);
+                        holder -> mayReplace.test(holder) && requireRoomForEdit(request, scope, holder));
+    }
+
+    /** It is for the hub's thread, in the turn of the edit. Returns true, or throws. */
+    private boolean requireRoomForEdit(QueryRequest request, ReaderScope scope, QueryDefinition holder) {
+        QueryHistory history = hubCaller.hub().historyOf(holder);
+        if (!request.repeats(history.entries().getLast())) {
+            QuotaEnforcer.requireRoomForEdit(scope, history, hubCaller.hub().time(SystemClock.now()));
+        }
+        return true;
     }
 
     void get(HttpCall call) throws IOException {

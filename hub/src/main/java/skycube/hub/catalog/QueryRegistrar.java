@@ -154,7 +154,7 @@ public final class QueryRegistrar {
         QueryDefinition holder = catalogStore.byName().getOrDefault(request.name(), wanted);
         boolean isNew = holder == wanted;
         if (!isNew
-                && !(isSame(holder, wanted)
+                && !(request.repeats(holder)
                         && reachesBack(catalogStore.histories().of(holder.queryId()), request))) {
             return completedFuture(new NameTaken(writer.describer().describe(request.name(), holder)));
         }
@@ -170,7 +170,7 @@ public final class QueryRegistrar {
         }
         QueryDefinition latest = history.entries().getLast();
         QueryDefinition wanted = draftReplacement(request, history);
-        boolean isRepeat = isSame(latest, wanted) && latest.cut().equals(wanted.cut());
+        boolean isRepeat = request.repeats(latest) && latest.cut().equals(wanted.cut());
         if (!isRepeat && replacements.hasOutcomeFrom(history, wanted.windows().first())) {
             return completedFuture(new Unconfirmed()); // The hub's time is behind the sites'.
         }
@@ -225,7 +225,7 @@ public final class QueryRegistrar {
         long from = request.alert().isPresent()
                 ? Math.ceilDiv(time, request.slideMillis()) * request.slideMillis()
                 : history.nextSharedStart(time, request.slideMillis());
-        boolean isEdit = !isSame(latest, draft(request));
+        boolean isEdit = !request.repeats(latest);
         return draft(
                 request,
                 history.first().name(),
@@ -279,15 +279,5 @@ public final class QueryRegistrar {
     /** Whether the query has the windows that the request's {@code since} asks for. No replacement adds earlier ones. */
     private static boolean reachesBack(QueryHistory history, QueryRequest request) {
         return request.since().stream().allMatch(since -> history.from() <= since);
-    }
-
-    private static boolean isSame(QueryDefinition held, QueryDefinition wanted) {
-        return held.sql().equals(wanted.sql())
-                && held.windows().length() == wanted.windows().length()
-                && held.windows().slide() == wanted.windows().slide()
-                && held.refreshMillis() == wanted.refreshMillis()
-                && held.bounded() == wanted.bounded()
-                && held.options().equals(wanted.options())
-                && held.alert().equals(wanted.alert());
     }
 }

@@ -1,6 +1,5 @@
 package skycube.hub.model;
 
-import java.util.List;
 import java.util.OptionalLong;
 import skycube.cube.Span;
 import skycube.cube.WindowSeries;
@@ -12,19 +11,14 @@ import skycube.wire.QueryDefinition;
  * @param until the windows that start at this time or later have a later definition
  * @param contestedFrom those from this time on may yet get one, and must not become final
  * @param isSettled whether a hub has had all its finals
- * @param laterKeeps the later definitions that have changed {@code keep}, oldest first
  */
 public record DefinitionPeriod(
-        QueryDefinition definition,
-        long until,
-        long contestedFrom,
-        boolean isSettled,
-        List<QueryDefinition> laterKeeps) {
+        QueryDefinition definition, long until, long contestedFrom, boolean isSettled, LaterKeeps laterKeeps) {
     public static final long ENDLESS = Long.MAX_VALUE;
 
     /** That of a definition which has not been replaced. */
     public static DefinitionPeriod of(QueryDefinition definition) {
-        return new DefinitionPeriod(definition, ENDLESS, ENDLESS, false, List.of());
+        return new DefinitionPeriod(definition, ENDLESS, ENDLESS, false, LaterKeeps.NONE);
     }
 
     public long from() {
@@ -45,26 +39,12 @@ public record DefinitionPeriod(
 
     /** Its finals are kept for the longest that it or any later definition asks. That is empty if it is the fleet's retention. */
     public OptionalLong keep(long fleetMillis) {
-        OptionalLong longest = definition.options().keepMillis();
-        for (QueryDefinition later : laterKeeps) {
-            OptionalLong keep = later.options().keepMillis();
-            longest = keep.orElse(fleetMillis) > longest.orElse(fleetMillis) ? keep : longest;
-        }
-        return longest;
+        return laterKeeps.longestWith(definition.options().keepMillis(), fleetMillis);
     }
 
     /** Its windows that ended by this time had expired before an edit made {@code keep} longer, and stay so. It is 0 if there are none. */
     public long expiredBeforeEdits(long fleetMillis) {
-        long keptMillis = definition.options().keepMillis().orElse(fleetMillis);
-        long expiredBy = 0;
-        for (QueryDefinition later : laterKeeps) {
-            long next = later.options().keepMillis().orElse(fleetMillis);
-            if (next > keptMillis && definition.createdAt() <= later.createdAt() - keptMillis) {
-                expiredBy = Math.max(expiredBy, later.createdAt() - keptMillis);
-            }
-            keptMillis = Math.max(keptMillis, next);
-        }
-        return expiredBy;
+        return laterKeeps.expiredBefore(definition, fleetMillis);
     }
 
     /** The definition's windows from the oldest that has not expired at that time. */

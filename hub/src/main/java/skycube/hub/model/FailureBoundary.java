@@ -16,7 +16,7 @@ public final class FailureBoundary {
         REQUEST,
         STREAM,
         RULE,
-        BACKGROUND
+        BACKGROUND_TASK
     }
 
     /** @param subject what has failed, such as a query's name */

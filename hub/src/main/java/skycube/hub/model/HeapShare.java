@@ -30,7 +30,7 @@ public enum HeapShare {
 
     /** Revisions that cursors keep. */
     CURSORS(Use.READERS, 4),
-    /** The windows that derived queries have merged, and those that they are reading, may each take half as much again. */
+    /** The windows that derived queries have merged may take half as much again. So may those that one owner reads, for its rules and for its streams. */
     OUTER_SQL_RESULTS(Use.READERS, 16),
     ALERTS(Use.READERS, 16),
     /** The text of one scrape of answers. */

@@ -108,6 +108,26 @@ public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod>
         return from < until ? Optional.of(new Span(from, until)) : Optional.empty();
     }
 
+    /** How often the query has been edited since that time. A lookup's new version is no edit. */
+    public long editsSince(long time) {
+        return entries.stream()
+                .filter(entry ->
+                        entry.createdAt() >= time && entry.replacement().isPresent())
+                .mapToLong(QueryHistory::generationOf)
+                .distinct()
+                .count();
+    }
+
+    /** How many of its definitions have a window that is open at that time. */
+    public long openAt(long time) {
+        return periods.stream()
+                .filter(period -> {
+                    WindowSeries open = period.definition().windows().endingAfter(time);
+                    return open.first() < period.until() && open.first() <= time;
+                })
+                .count();
+    }
+
     public Stream<QueryDefinition> proposals() {
         return entries.stream().filter(entry -> entry.isAt(Stage.PROPOSED));
     }
@@ -121,7 +141,7 @@ public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod>
         long until = DefinitionPeriod.ENDLESS;
         long firstUntil = DefinitionPeriod.ENDLESS;
         long settledBefore = Long.MIN_VALUE;
-        List<QueryDefinition> laterKeeps = List.of();
+        LaterKeeps laterKeeps = LaterKeeps.NONE;
         for (QueryDefinition entry : entries.reversed()) {
             if (entry.isAt(Stage.PROPOSED)) {
                 continue;
@@ -129,7 +149,7 @@ public record QueryHistory(List<QueryDefinition> entries, List<DefinitionPeriod>
             if (!newestFirst.isEmpty()
                     && newestFirst.getLast().definition() instanceof QueryDefinition next
                     && !next.options().keepMillis().equals(entry.options().keepMillis())) {
-                laterKeeps = Stream.concat(Stream.of(next), laterKeeps.stream()).toList();
+                laterKeeps = laterKeeps.after(next);
             }
             until = entry.replacement().isEmpty() ? Math.min(until, firstUntil) : until;
             newestFirst.add(new DefinitionPeriod(entry, until, contestedFrom, until <= settledBefore, laterKeeps));

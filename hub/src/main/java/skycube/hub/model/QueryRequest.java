@@ -62,6 +62,17 @@ public record QueryRequest(
                 query.options());
     }
 
+    /** Whether that definition has its text and settings. */
+    public boolean repeats(QueryDefinition held) {
+        return held.sql().equals(sql)
+                && held.windows().length() == windowMillis
+                && held.windows().slide() == slideMillis
+                && held.refreshMillis() == refreshMillis
+                && held.bounded() == bounded
+                && held.options().equals(options)
+                && held.alert().equals(alert);
+    }
+
     public QueryRequest withCut(Optional<StoredQueryDecomposition> stored) {
         return new QueryRequest(
                 name, sql, windowMillis, slideMillis, refreshMillis, bounded, since, owner, alert, stored, options);

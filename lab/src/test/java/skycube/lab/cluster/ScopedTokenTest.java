@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.lab.cluster.TokenClients.addToken;
+import static skycube.lab.cluster.TokenClients.as;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.app.Main;
 import skycube.app.security.SecretsFolder;
 import skycube.app.security.TokenFile;
 import skycube.app.security.TokenGrant;
@@ -75,7 +74,11 @@ class ScopedTokenTest {
             checkSharedQuery(as(customer, east), east);
             checkPostgres(postgres);
             checkReader(as(reader, east));
-            checkQuotas(folder.resolve(Cluster.TOPOLOGY), east, site);
+            checkQuotas(
+                    folder.resolve(Cluster.TOPOLOGY),
+                    new SecretsFolder(cluster.clients().topology().secrets()),
+                    east,
+                    site);
             Path audit = cluster.node(site.name()).data().resolve("audit/0.ndjson");
             Wait.until(
                     "the export is in the audit log",
@@ -249,6 +252,15 @@ class ScopedTokenTest {
                 .as("a window of a definition that is not grouped by the condition's column")
                 .isEqualTo(404);
         assertThat(domains(shop.read(window + "?sort=domain"))).isEqualTo(OWN);
+
+        String next = window + "?cursor="
+                + shop.read(window + "?limit=1").get("cursor").asText();
+        assertThat(admin.put("/v1/queries/usage?replace=true", Map.of("sql", LISTING, "window", "5s"))
+                        .status())
+                .isEqualTo(200);
+        assertThat(shop.get(next).status())
+                .as("a cursor, once sharing has ended")
+                .isEqualTo(404);
     }
 
     private void checkPostgres(String address) throws Exception {
@@ -272,7 +284,8 @@ class ScopedTokenTest {
         }
     }
 
-    private void checkQuotas(Path topology, NodeHttpClient hub, NodeHttpClient site) throws Exception {
+    private void checkQuotas(Path topology, SecretsFolder secrets, NodeHttpClient hub, NodeHttpClient site)
+            throws Exception {
         NodeHttpClient few = addToken(topology, hub, "few --max-queries 1 --max-questions 1");
         assertThat(put(few, "first", LISTING).status()).isEqualTo(201);
         assertThat(put(few, "second", LISTING).status()).isEqualTo(422);
@@ -287,6 +300,7 @@ class ScopedTokenTest {
         }
 
         NodeHttpClient thin = addToken(topology, hub, "thin --max-link-bytes 1");
+
         assertThat(ask(thin, "/v1/sql", "SELECT domain, path, max(bytes) FROM requests GROUP BY 1, 2")
                         .status())
                 .isEqualTo(200);
@@ -296,20 +310,20 @@ class ScopedTokenTest {
                 () -> ask(thin, "/v1/sql", LISTING).status() == 429);
         assertThat(put(thin, "third", LISTING).body().get("detail").asText())
                 .contains("on the links, and its quota is 1");
-    }
 
-    private static NodeHttpClient addToken(Path topology, NodeHttpClient hub, String words) throws Exception {
-        String[] arguments = Stream.concat(
-                        Stream.of("token", "add", "--topology=" + topology), Stream.of(words.split(" ")))
-                .toArray(String[]::new);
-        var printed = new StringWriter();
-        Main.commandLine(arguments).setOut(new PrintWriter(printed, true)).execute(arguments);
-        NodeHttpClient bearer = as(printed.toString().strip(), hub);
+        assertThat(Files.deleteIfExists(Tokens.fileOf(secrets, "few"))).isTrue();
+        NodeHttpClient narrowed = addToken(topology, hub, "few --max-link-bytes 1");
         Wait.until(
-                "the hub knows the token",
+                "its bytes are measured",
                 PATIENCE,
-                () -> bearer.get("/v1/queries").isOk());
-        return bearer;
+                () -> ask(narrowed, "/v1/sql", LISTING).status() == 429);
+        assertThat(put(narrowed, "first", LISTING).status()).as("a repeat").isEqualTo(200);
+        assertThat(narrowed.put(
+                                "/v1/queries/first?replace=true",
+                                Map.of("sql", LISTING, "window", "5s", "refresh", "1s"))
+                        .status())
+                .as("an edit that keeps the SQL")
+                .isEqualTo(429);
     }
 
     private void checkReader(NodeHttpClient hub) throws Exception {
@@ -424,9 +438,5 @@ class ScopedTokenTest {
                 () -> as(token, cluster.clients().node("east"))
                         .get("/v1/queries")
                         .isOk());
-    }
-
-    private static NodeHttpClient as(String token, NodeHttpClient node) {
-        return new NodeHttpClient(node.name(), node.address(), token, node.transport());
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import skycube.app.alerts.HubAnswerFeed;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.alerts.AnswerFeed;
 import skycube.hub.model.Answer;
@@ -248,6 +249,15 @@ final class SimulatedSqlClient implements HubThreadCaller {
     @Override
     public void pause(long millis) {
         threads.pause(millis);
+    }
+
+    @Override
+    public boolean awaitPlace(SharedCapacity places, String owner, long millis) {
+        boolean isTaken = places.tryTake(owner, 1);
+        if (!isTaken) {
+            pause(millis);
+        }
+        return isTaken;
     }
 
     @Override

@@ -88,7 +88,7 @@ final class AnswersScan implements WindowTable.Scan {
     private final NavigableMap<Long, List<ColumnBlock>> others = new TreeMap<>();
     private List<StoredWindows> stored = List.of();
     private List<StoredHistory> parts = List.of();
-    private ScanLimit limit = ScanLimit.NONE;
+    private ScanLimit limit = ScanLimit.untimed("", false, () -> false);
 
     /** The start of a derived query's oldest window that has not expired. */
     private long firstKept;
@@ -145,12 +145,7 @@ final class AnswersScan implements WindowTable.Scan {
                 && hours.length > 0) {
             for (long hour : hours) {
                 limit.requireClient();
-                memory.archiving().lockInterruptibly();
-                try {
-                    archiver.archive(query, until, parts, hour);
-                } finally {
-                    memory.archiving().unlock();
-                }
+                memory.archive(limit, () -> archiver.archive(query, until, parts, hour));
             }
             starts = findStored(windows, end);
         }
@@ -168,7 +163,7 @@ final class AnswersScan implements WindowTable.Scan {
         Function<List<Integer>, Iterator<ColumnBlock>> scan =
                 rows > DuckDbPool.Limits.ROWS_OF_ONE_THREAD ? blocks::inAnyOrder : blocks::inOrder;
         if (rows * layout.columns().size() <= READ_AHEAD_VALUES) {
-            scan = memory.inTurn(() -> readAhead(blocks)).orElse(scan);
+            scan = memory.inTurn(limit, () -> readAhead(blocks)).orElse(scan);
         }
         return new BlockTable(use.name().schema(), use.name().name(), layout.columns(), rows, scan);
     }
@@ -194,13 +189,13 @@ final class AnswersScan implements WindowTable.Scan {
 
     @Override
     public void close() {
-        memory.giveBack(keptBytes);
+        memory.giveBack(limit, keptBytes);
         keptBytes = 0;
     }
 
     private boolean take(ColumnBlock block) {
         keptBytes += block.chunkBytes();
-        return memory.take(block.chunkBytes());
+        return memory.take(limit, block.chunkBytes());
     }
 
     /** Returns the starts of the windows that only the hub can give. */
@@ -240,7 +235,7 @@ final class AnswersScan implements WindowTable.Scan {
                 all.hasNext(); ) {
             kept.add(all.next());
             if (!take(kept.getLast()) || memory.isHalfFull()) {
-                memory.giveBack(keptBytes - before);
+                memory.giveBack(limit, keptBytes - before);
                 keptBytes = before;
                 return Optional.empty();
             }
@@ -351,7 +346,7 @@ final class AnswersScan implements WindowTable.Scan {
                 if (keptBytes <= memory.maxBytes()) {
                     throw new UnansweredException(
                             UnansweredException.Reason.NOT_YET,
-                            "other questions hold this hub's memory for windows that are not final");
+                            "other questions hold this token's share of the hub's memory for windows that are not final");
                 }
                 throw new DuckDbException(
                         DuckDbException.Kind.TOO_LARGE,

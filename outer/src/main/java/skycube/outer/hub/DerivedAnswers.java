@@ -5,13 +5,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.duckdb.DuckDbException;
 import skycube.duckdb.DuckDbPool;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.answers.stored.DerivedResultStore;
 import skycube.hub.answers.stored.ExpiredFinalException;
@@ -61,8 +62,11 @@ final class DerivedAnswers {
     private final SourceReader sources;
     private final long process = new SplittableRandom().nextLong() | 1;
 
-    /** All followers together revise one old window at a time, so that a site's return takes one core and delays no page. */
-    private final Semaphore backlog = new Semaphore(1);
+    /** Each owner's streams revise one old window at a time, and all together two, so that a site's return leaves cores for the live ones. */
+    private final SharedCapacity backlogOfStreams = new SharedCapacity(2);
+
+    /** Rules have places of their own, so that no stream holds up a late page. */
+    private final SharedCapacity backlogOfRules = new SharedCapacity(2);
 
     DerivedAnswers(
             HubThreadCaller hub,
@@ -87,24 +91,44 @@ final class DerivedAnswers {
             @Nullable String after,
             AnswerFollower follower,
             Now now) {
+        SharedCapacity backlog = follower.needsEveryPosition() ? backlogOfStreams : backlogOfRules;
         return new DerivedFollower(this, hub, changes, backlog, query, after, follower).begin(it, from, now);
     }
 
     /** @throws UnansweredException if there is none */
-    Answer answer(QueryDefinition query, long start, @Nullable DerivedRevision after, Positions positions)
+    Answer answer(QueryDefinition query, long start, @Nullable DerivedRevision after) throws InterruptedException {
+        return answer(query, start, after, false, () -> false);
+    }
+
+    /** The same for a follower, which may be a rule, and may leave meanwhile. */
+    Answer answer(
+            QueryDefinition query,
+            long start,
+            @Nullable DerivedRevision after,
+            boolean isForRule,
+            BooleanSupplier isAbandoned)
             throws InterruptedException {
         if (after != null && after.start() != start) {
             throw new UnansweredException(
                     Reason.INVALID, "that is a revision of the window that starts at " + after.start());
         }
-        return read(query, start, new Request(after, positions, false, false, ScanLimit.NONE))
+        return read(
+                        query,
+                        start,
+                        new Request(
+                                after,
+                                isForRule ? Positions.AS_READ : Positions.ONE,
+                                false,
+                                false,
+                                ScanLimit.untimed(query.owner(), isForRule, isAbandoned)))
                 .answer()
                 .orElseThrow();
     }
 
-    /** The answer for a window that the definition does not have. It is never final. */
+    /** A rule's answer for a window that its definition does not have. It is never final. */
     Answer ofOtherWindow(QueryDefinition query, Span window) throws InterruptedException {
-        SourceReader.HubState state = hub.ask((it, now) -> sources.stateFor(query, ScanLimit.NONE, it, now));
+        SourceReader.HubState state = hub.ask(
+                (it, now) -> sources.stateFor(query, ScanLimit.untimed(query.owner(), true, () -> false), it, now));
         CompiledQuery compiled = standing.compile(query);
         DerivedCut cut = compiled.derived().orElseThrow();
         try (var tables = new SourceTables(cut.sources())) {

@@ -8,12 +8,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.WindowSeries;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.model.Answer;
 import skycube.hub.model.AnswerFollower;
@@ -53,7 +53,7 @@ final class DerivedFollower {
     private final DerivedAnswers answers;
     private final HubThreadCaller hub;
     private final SourceChanges changes;
-    private final Semaphore backlog;
+    private final SharedCapacity backlog;
     private final QueryDefinition query;
     private final AnswerFollower follower;
 
@@ -86,7 +86,7 @@ final class DerivedFollower {
             DerivedAnswers answers,
             HubThreadCaller hub,
             SourceChanges changes,
-            Semaphore backlog,
+            SharedCapacity backlog,
             QueryDefinition query,
             @Nullable String after,
             AnswerFollower follower) {
@@ -214,7 +214,7 @@ final class DerivedFollower {
         return time() - coming.length() - coming.slide() - LIVE_MILLIS;
     }
 
-    /** The old windows take turns. Returns whether one of them has been given an answer. */
+    /** The old windows take turns. Returns whether one of them has been given an answer, or has waited for its turn. */
     private boolean reviseOneOldWindow() throws InterruptedException {
         NavigableMap<Long, Window> old = unsettled.headMap(firstLiveStart(), false);
         Optional<Long> next = Stream.concat(
@@ -231,13 +231,13 @@ final class DerivedFollower {
                 && answers.stored(query, coming.window(lastOfBacklog)).orElse(null) instanceof Answer stored) {
             return send(stored);
         }
-        if (!backlog.tryAcquire()) {
-            return false;
+        if (!hub.awaitPlace(backlog, query.owner(), POLL_MILLIS)) {
+            return true;
         }
         try {
             return revise(lastOfBacklog);
         } finally {
-            backlog.release();
+            backlog.giveBack(query.owner(), 1);
         }
     }
 
@@ -259,7 +259,8 @@ final class DerivedFollower {
                     query,
                     start,
                     after != null && after.start() == start ? after : null,
-                    follower.needsEveryPosition() ? DerivedAnswers.Positions.ONE : DerivedAnswers.Positions.AS_READ);
+                    !follower.needsEveryPosition(),
+                    () -> !follower.isOpen());
             window.isDue = DerivedRevision.of(answer)
                     .filter(DerivedRevision::awaitsClaim)
                     .isPresent();

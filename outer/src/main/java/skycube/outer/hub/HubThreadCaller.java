@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skycube.cube.Now;
 import skycube.duckdb.DuckDbException;
+import skycube.duckdb.SharedCapacity;
 import skycube.hub.Hub;
 import skycube.hub.answers.stored.ExpiredFinalException;
 import skycube.hub.model.FailureBoundary.Kind;
@@ -32,6 +33,11 @@ public interface HubThreadCaller {
     /** Lets the hub work for that long. A simulation overrides it, since its hub does not run on the real clock. */
     default void pause(long millis) throws InterruptedException {
         Thread.sleep(millis);
+    }
+
+    /** Takes one of those places, or returns false after that time. A simulation overrides it, as it does {@link #pause}. */
+    default boolean awaitPlace(SharedCapacity places, String owner, long millis) throws InterruptedException {
+        return places.awaitPlace(owner, millis, () -> false);
     }
 
     /** Runs the task on a thread of its own. A simulation overrides it, to say when that thread runs. */

@@ -94,6 +94,7 @@ final class MergedWindowsCache {
     Run get(Subject subject, long first, long last, SourceReader.HubState state) throws InterruptedException {
         Key key = keyOf(subject, first, last);
         while (!underWay.add(key)) {
+            state.limit().requireTimeToWorkOut(subject.period().definition().name());
             hub.pause(WAIT_MILLIS);
         }
         try {

@@ -218,7 +218,9 @@ final class OuterEvaluator {
         List<LookupTable> tables = query.definition().cut().orElseThrow().lookups().stream()
                 .map(lookups::upload)
                 .toList();
-        try (DuckDbSession session = pool.shareOf(query.definition().owner())
+        try (DuckDbSession session = pool.shareOf(
+                                query.definition().owner(),
+                                query.definition().alert().isPresent())
                         .open(
                                 Math.min(MAX_RUN_MILLIS, RUN_MILLIS + rowsIn(parts) / ROWS_PER_MILLISECOND),
                                 () -> false);

@@ -103,7 +103,7 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
                 }
             }
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, "the archives of outer SQL", e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, "the archives of outer SQL", e);
         }
     }
 
@@ -114,7 +114,7 @@ public record OuterFinalsArchiver(HubThreadCaller hub, StandingAnswerService sta
                 archive(query, period.until(), parts, hour);
             }
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, query.name(), e);
         }
     }
 

@@ -105,7 +105,7 @@ public final class OuterFinalsMaker {
                         : standing.read(_ -> query.definition(), window.start(), null);
             }
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, query.definition().name(), e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, query.definition().name(), e);
         }
     }
 

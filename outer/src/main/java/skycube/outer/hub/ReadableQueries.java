@@ -47,6 +47,11 @@ public record ReadableQueries(Hub hub, StandingAnswerService standing, ReaderSco
                         .toList();
     }
 
+    /** @throws UnansweredException if the reader may read none of that definition's windows */
+    public void requireReadable(QueryDefinition definition) {
+        var _ = filterFor(definition);
+    }
+
     /** As {@link StandingAnswerService#answer}. */
     public Answer answer(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
             throws InterruptedException {

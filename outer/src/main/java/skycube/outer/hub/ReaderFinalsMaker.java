@@ -84,7 +84,7 @@ public final class ReaderFinalsMaker {
         try {
             backlogs = catalog.get().derivedPeriods().isEmpty() ? List.of() : hub.ask(Hub::readerBacklogs);
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, "the finals of queries over answers", e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, "the finals of queries over answers", e);
             return false;
         }
         states.keySet()
@@ -97,7 +97,7 @@ public final class ReaderFinalsMaker {
             try {
                 hasMore |= takeTurn(backlog, states.computeIfAbsent(query.id(), _ -> new State()));
             } catch (RuntimeException | StackOverflowError e) {
-                hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
+                hub.reportIfUnexpected(Kind.BACKGROUND_TASK, query.name(), e);
             }
         }
         return hasMore;
@@ -164,7 +164,7 @@ public final class ReaderFinalsMaker {
         try {
             return answers.readsAfter(query, query.windows().window(start));
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, query.name(), e);
             return Map.of();
         }
     }
@@ -174,7 +174,8 @@ public final class ReaderFinalsMaker {
             if (answers.isStored(query, query.windows().window(start))) {
                 return Attempt.STORED;
             }
-            DerivedAnswers.Outcome outcome = answers.forScan(query, start, true, true, ScanLimit.NONE);
+            DerivedAnswers.Outcome outcome =
+                    answers.forScan(query, start, true, true, ScanLimit.untimed(query.owner(), false, () -> false));
             return outcome.answer().isPresent()
                     ? Attempt.STORED
                     : outcome.loss().isPresent() ? Attempt.LACKING : Attempt.WAITING;
@@ -183,7 +184,7 @@ public final class ReaderFinalsMaker {
                     ? Attempt.LACKING
                     : Attempt.WAITING;
         } catch (RuntimeException | StackOverflowError e) {
-            hub.reportIfUnexpected(Kind.BACKGROUND, query.name(), e);
+            hub.reportIfUnexpected(Kind.BACKGROUND_TASK, query.name(), e);
             return Attempt.WAITING;
         }
     }

@@ -54,6 +54,11 @@ record RuleFollower(AnswerFollower follower, QueryDefinition rule, SiteScopes sc
     }
 
     @Override
+    public void onFailure() {
+        follower.onFailure();
+    }
+
+    @Override
     public boolean isOpen() {
         return follower.isOpen();
     }

@@ -338,8 +338,7 @@ public final class StandingAnswerService {
             throws InterruptedException {
         PartAnswers parts = readParts(query, start, after);
         if (parts.query().isDerived()) {
-            return new WholeAnswer(
-                    derived.answer(parts.query(), start, parts.derivedRevision(), DerivedAnswers.Positions.ONE), false);
+            return new WholeAnswer(derived.answer(parts.query(), start, parts.derivedRevision()), false);
         }
         WholeAnswer whole = whole(parts.query(), parts.answers(), reader.get());
         if (after != null && whole.isStandIn()) {
