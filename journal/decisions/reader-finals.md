@@ -36,6 +36,9 @@ None of the other ways was built or measured.
 `QueryLifeContractTest` takes 21 queries of every kind through edits, a confirmation of the release, a write-off, archiving, two emptied hubs and expiry, and recounts each final from the receipts. Seeds 1 to 6 passed, and two stay in the suite.
 It and the other new tests failed on the code from before the change. That code's maker does not run in the simulator, so there the contract test fails already for its unread finals, and the scripts show the other losses.
 
+On processes, a cluster was founded by 0.4.0 with two readers, upgraded a hub at a time, rolled back, upgraded and confirmed. After its source had expired and both hubs had been emptied in turn, each had every final.
+In that one run, on three cores for all five nodes, 1,000 backfilled windows with no source rows took 7.6 s, and an emptied hub was healthy 6 to 7 s after its start. Nothing larger was timed.
+
 ## What is left
 
 - Held windows are not copied. If both hubs lose their disks in turn while a reader is behind an expired source, those of its windows are lost.
