@@ -181,6 +181,16 @@ final class Readiness {
     }
 
     /**
+     * Why the hub takes no deletion of a query, if it does not. It need not have caught up for one, since a deletion first reads the catalog
+     * of a quorum. So the queries that keep a hub from catching up can be taken back.
+     */
+    Optional<String> deletionsWaitFor() {
+        boolean knowsQuorum = !active.get().isDraft()
+                && active.whyNotMember().or(catchUp::whyCatalogIsUnproved).isEmpty();
+        return waitingFor.filter(_ -> !knowsQuorum);
+    }
+
+    /**
      * What the hub waits for before it is healthy. That is later than {@link #waitingFor()} ends, since it takes requests while
      * it still keeps back some open answers. Any thread may ask, once it has seen that the hub is not {@link #isStalled stalled}.
      */

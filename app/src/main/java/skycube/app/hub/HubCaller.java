@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import skycube.app.SystemClock;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
@@ -33,6 +34,19 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
     /** It is 503 while the hub is catching up. A call may throw a {@link Problem}, an {@link SqlException} or an {@link UnansweredException}. Anything else is 500. */
     @Override
     public <T> T await(long expectedMillis, Call<CompletableFuture<T>> question) {
+        return await(expectedMillis, hub::waitingFor, question);
+    }
+
+    /** The same for the deletion of a query, which a hub also takes while it is catching up. */
+    <T> T awaitDeletion(Call<CompletableFuture<T>> deletion) {
+        return await(0, hub::deletionsWaitFor, deletion);
+    }
+
+    private <T> T await(long expectedMillis, Supplier<Optional<String>> waitingFor, Call<CompletableFuture<T>> call) {
+        Call<CompletableFuture<T>> question = (_, now) -> {
+            waitingFor.get().ifPresent(HubCaller::refuseWhileCatchingUp);
+            return call.put(hub, now);
+        };
         long began = SystemClock.elapsed();
         while (true) {
             try {
@@ -124,7 +138,6 @@ record HubCaller(LinkLoop loop, Hub hub, FullDiskGuard diskGuard) implements Hub
 
     private <T> CompletableFuture<T> putOrRefuse(Call<CompletableFuture<T>> question, Now now) {
         try {
-            hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
             return question.put(hub, now);
         } catch (Problem | SqlException | UnansweredException refusal) {
             return CompletableFuture.failedFuture(refusal);

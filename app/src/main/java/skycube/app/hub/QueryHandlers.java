@@ -247,7 +247,7 @@ record QueryHandlers(
         OptionalLong id = id(call);
         Predicate<QueryDefinition> mayDelete =
                 query -> grant.scope().includes(query) && grant.mayChangeWhatBelongsTo(query.owner());
-        DeletionResult deletion = hubCaller.await((hub, now) -> hub.delete(name, id, mayDelete, now));
+        DeletionResult deletion = hubCaller.awaitDeletion((hub, now) -> hub.delete(name, id, mayDelete, now));
         switch (deletion) {
             case DELETED -> call.replyNoContent();
             case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));

@@ -151,7 +151,8 @@ final class SiteNode {
         log.refuseBatchesBy(new OutdatedBatchRule(schema, service));
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
-        Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
+        Uplink.Parts uplinkParts =
+                uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes, HEAP_BYTES / 3));
         uplink = new Uplink(uplinkParts);
         hubsNeedFrom = uplink::neededFrom;
         cube.retainTotalsWhile(uplink::knowsAllQueries);

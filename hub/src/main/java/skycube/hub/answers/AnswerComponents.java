@@ -113,6 +113,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         this.windowStore = windowStore;
         SyncedWindows ledger = windowStore.synced();
         sharedPlans = new SharedPlans(parts.draft(), parts.store(), finals, ledger.siteNumbers(), workerPool);
+        sharedPlans.limitSlidingWindows(parts.capacity().slidingWindows());
         knowledge = new HubKnowledgeTracker(parts.draft(), links, claims.sent());
         var lossNotes = new CountedLossNotes(finals);
         publisher = new FinalPublisher(links, finals, claims);

@@ -16,6 +16,7 @@ import skycube.hub.links.LinkComponents;
 import skycube.hub.model.DefinitionPeriod;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.LookupIndex;
+import skycube.hub.model.SlidingPanePolicy;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -297,7 +298,17 @@ public final class CatalogWriter {
 
     /** Says why the catalog has no room for the definition. Empty if it has. */
     Optional<String> lackOfRoom(QueryDefinition wanted) {
-        return catalogStore.quota().refusal(wanted).or(() -> refusalOfConditions(wanted));
+        return catalogStore.quota().refusal(wanted).or(() -> {
+            List<Plan> plans = wanted.parts().stream()
+                    .map(part -> SlidingPanePolicy.planFor(
+                            part, Plan.compileStored(links.sites().fleet().schema(), part.sql())))
+                    .toList();
+            return answers.plans()
+                    .slidingWindows()
+                    .refusal(wanted, plans.stream().map(Plan::fingerprint).toList())
+                    .or(() -> refusalOfConditions(
+                            wanted, plans.stream().map(Plan::view).toList()));
+        });
     }
 
     /** Adds a definition that has the next id, or says why there is no room for it. */
@@ -311,11 +322,7 @@ public final class CatalogWriter {
     }
 
     /** One-time questions have a budget of their own, as they have a quota. */
-    private Optional<String> refusalOfConditions(QueryDefinition wanted) {
-        List<View> views = wanted.parts().stream()
-                .map(part -> Plan.compileStored(links.sites().fleet().schema(), part.sql())
-                        .view())
-                .toList();
+    private Optional<String> refusalOfConditions(QueryDefinition wanted, List<View> views) {
         Predicate<QueryDefinition> isOfKind = known -> known.isLookBack() == wanted.isLookBack();
         Predicate<QueryDefinition> isOwn = isOfKind.and(known -> known.owner().equals(wanted.owner()));
         return IntStream.range(0, views.size())

@@ -17,6 +17,12 @@ public record HubCapacity(int keysPerWindow, long backlogBytesPerSecond, long he
     /** An hour of 10,000 groups by the minute. A larger archive would make the reader of one window wait longer. */
     private static final long MAX_ARCHIVE_BYTES = 64 << 20;
 
+    /** They fit the smallest heap in which a hub starts. */
+    private static final long LEAST_SLIDING_WINDOWS = 4_096;
+
+    /** Each open window also costs time in a hub's turns, and heap at every site. */
+    private static final long MOST_SLIDING_WINDOWS = 200_000;
+
     public HubCapacity(int keysPerWindow, long backlogBytesPerSecond, long heapBytes) {
         this(
                 keysPerWindow,
@@ -42,6 +48,11 @@ public record HubCapacity(int keysPerWindow, long backlogBytesPerSecond, long he
     public HubCapacity within(long heap) {
         return new HubCapacity(
                 (int) Math.min(keysPerWindow, heap / 1_000), backlogBytesPerSecond, heap, archiveEveryMillis);
+    }
+
+    /** How many open windows one owner's sliding queries may have. Each takes 2 to 3 kB, and that is a quarter of the heap. */
+    public long slidingWindows() {
+        return Math.clamp(heapBytes / (12 << 10), LEAST_SLIDING_WINDOWS, MOST_SLIDING_WINDOWS);
     }
 
     public HubCapacity archivingEvery(long millis) {

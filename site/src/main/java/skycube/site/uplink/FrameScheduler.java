@@ -83,6 +83,7 @@ final class FrameScheduler implements FrameSource {
     private final DueRefreshes due = new DueRefreshes();
     private final List<Early> earlyOrders = new ArrayList<>();
     private final WindowLoadAdmission admission;
+    private final WindowPool pool;
     private final TailRateLimit pace = new TailRateLimit();
     /** What goes to open windows counts against this one too. */
     private final TailRateLimit openPace = new TailRateLimit();
@@ -138,6 +139,7 @@ final class FrameScheduler implements FrameSource {
         this.isOn = isOn;
         this.parts = parts;
         admission = new WindowLoadAdmission(parts.outboxes(), parts.memoryBytes());
+        pool = parts.outboxes().newPool();
         encoder = parts.codec().encoder();
         timer = new WorkTimer(parts.clock());
         cut = parts.cube().cut();
@@ -186,7 +188,7 @@ final class FrameScheduler implements FrameSource {
     private ViewReporter channelFor(long id, View view) {
         return channels.find(id) instanceof ViewReporter kept && kept.reports(view)
                 ? kept
-                : new ViewReporter(parts.cube(), id, view, presentSchema.get());
+                : new ViewReporter(parts.cube(), id, view, presentSchema.get(), pool);
     }
 
     @Override
@@ -215,6 +217,7 @@ final class FrameScheduler implements FrameSource {
     }
 
     private void pollActiveViews(Consumer<Message> toHubs, Now now) {
+        pool.poll(channels.all(), now);
         admission.poll(channels, now);
         for (ViewReporter channel : channels.active()) {
             long view = channel.id();

@@ -26,7 +26,9 @@ final class LargeGroupShare {
         if (withheld.groups() > withheld.mergedGroups() || withheld.groups() > GROUPS_PER_LARGE / LARGE_SHARE) {
             return false;
         }
-        if (isFairSample) {
+        if (isFairSample && withheld.groups() == 0) {
+            isHigh = false;
+        } else if (isFairSample) {
             KeyedTotals cells = withheld.cells();
             long[] counts = IntStream.range(0, cells.size())
                     .mapToLong(row -> cells.get(row, 0))

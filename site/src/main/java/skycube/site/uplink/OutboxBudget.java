@@ -24,11 +24,25 @@ public final class OutboxBudget {
 
     private final long heapBytes;
     private final LongSupplier spillBytes;
+    private final long poolBytes;
 
-    /** @param spillBytes all the room that there is for spill, used or not */
+    /** A budget for any number of outboxes. */
     public OutboxBudget(long heapBytes, LongSupplier spillBytes) {
+        this(heapBytes, spillBytes, Long.MAX_VALUE);
+    }
+
+    /**
+     * @param spillBytes all the room that there is for spill, used or not
+     * @param poolBytes the size of a chain's {@link WindowPool}
+     */
+    public OutboxBudget(long heapBytes, LongSupplier spillBytes, long poolBytes) {
+        this.poolBytes = poolBytes;
         this.heapBytes = heapBytes;
         this.spillBytes = spillBytes;
+    }
+
+    WindowPool newPool() {
+        return new WindowPool(poolBytes);
     }
 
     /** Whether the spill has so little room that tables must fit the heap, where several large windows may not. */

@@ -74,7 +74,8 @@ final class SendPolicies {
     private static List<GroupKey> groupsWith(WithheldTotals withheld, IntSet tags) {
         return withheld.slides()
                 .map(WindowSlides::keys)
-                .orElseGet(() -> Stream.of(withheld.cells().keys()))
+                .orElseGet(
+                        () -> withheld.hasTables() ? Stream.of(withheld.cells().keys()) : Stream.empty())
                 .flatMap(keys -> IntStream.range(0, Math.min(keys.size(), WindowOutbox.MANY_GROUPS))
                         .mapToObj(row -> new GroupKey(keys.get(row))))
                 .filter(group -> tags.contains(Steer.tagOf(group)))

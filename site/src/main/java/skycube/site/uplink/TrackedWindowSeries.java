@@ -31,6 +31,13 @@ final class TrackedWindowSeries {
                 && series.has(later.window(later.first()));
     }
 
+    /** The part of it whose windows end after that time. */
+    TrackedWindowSeries endingAfter(long time) {
+        var part = new TrackedWindowSeries(open.endingAfter(time), true);
+        part.ready = ready;
+        return part;
+    }
+
     void skipThrough(Span window) {
         series = series.endingAfter(window.end());
         open = open.endingAfter(window.end());

@@ -63,6 +63,11 @@ final class ViewOutboxes {
         heldUpTo = time;
     }
 
+    /** The open windows that end by this time are {@linkplain #held held}. */
+    long heldUpTo() {
+        return heldUpTo;
+    }
+
     /** The outboxes of the open windows that slide, less those that would be there if they did not. */
     Stream<WindowOutbox> overlapping() {
         return open().filter(outbox -> overlaps(outbox.window()));

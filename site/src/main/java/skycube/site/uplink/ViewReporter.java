@@ -56,11 +56,10 @@ final class ViewReporter {
     private long wantedBytes;
     private long refreshedCells;
 
-    ViewReporter(Cube cube, long idOnLink, View view, Schema schema) {
-
+    ViewReporter(Cube cube, long idOnLink, View view, Schema schema, WindowPool pool) {
         this.view = view;
         this.idOnLink = idOnLink;
-        windows = new WindowAskHandler(cube, view, schema);
+        windows = new WindowAskHandler(cube, view, schema, pool);
         idInCube = view.id();
         shape = view.shape();
     }

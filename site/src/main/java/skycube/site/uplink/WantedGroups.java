@@ -39,7 +39,7 @@ final class WantedGroups {
     private final Supplier<GroupSelector> selectors;
     private final Set<GroupKey> names = new LinkedHashSet<>();
     private final BloomFilterAskHandler filters = new BloomFilterAskHandler();
-    private final Deque<RangeSplit> splits = new ArrayDeque<>();
+    private final Deque<RangeSplit> splits = new ArrayDeque<>(0);
 
     /** Whether the thresholds may pass groups, or the bounds be tighter, although the window has no new records. */
     private boolean isPassDue;

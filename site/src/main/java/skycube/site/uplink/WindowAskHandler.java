@@ -59,6 +59,7 @@ final class WindowAskHandler {
 
     private final Cube cube;
     private final View view;
+    private final WindowPool pool;
     private final SendPolicies policies = new SendPolicies();
     private final ViewOutboxes outboxes;
     private final WindowSeriesTracker follower;
@@ -77,12 +78,12 @@ final class WindowAskHandler {
 
     private final PendingWindowProbe pending;
 
-    WindowAskHandler(Cube cube, View view, Schema schema) {
-
+    WindowAskHandler(Cube cube, View view, Schema schema, WindowPool pool) {
+        this.pool = pool;
         this.cube = cube;
         this.view = view;
         outboxes = new ViewOutboxes(view, schema, policies, (window, overflow) -> cube.load(view, window, overflow));
-        follower = new WindowSeriesTracker(cube, outboxes);
+        follower = new WindowSeriesTracker(cube, outboxes, pool);
         pending = new PendingWindowProbe(window -> outboxes.beginLoad(window, 0));
     }
 
@@ -265,7 +266,9 @@ final class WindowAskHandler {
 
     private boolean mayLoadAnother(Room room) {
         boolean hasTurn = room == Room.FOR_ANY ? hasWaitingAsks() : room != Room.FOR_NONE && waiting.hasUncovered();
-        return hasTurn && (outboxes.isDiskShort() ? !outboxes.isLoading() : loadsAhead() < PAST_LOADS_AT_ONCE);
+        return hasTurn
+                && pool.mayLoadPastWindows(outboxes)
+                && (outboxes.isDiskShort() ? !outboxes.isLoading() : loadsAhead() < PAST_LOADS_AT_ONCE);
     }
 
     /** A window for which the 15 s run waits only for others of its kind that cannot be reported yet. */

@@ -49,7 +49,10 @@ final class WindowOutbox {
     private final WindowThresholds thresholds;
     private final LargeGroupShare largeGroups = new LargeGroupShare();
     private WantedGroups wanted;
-    private RankResponder ranks;
+
+    /** Null until a rank search concerns the window. */
+    private @Nullable RankResponder ranks;
+
     private boolean hasDroppedHistograms;
 
     private long sealedAt = Status.OPEN;
@@ -74,7 +77,6 @@ final class WindowOutbox {
         this.totals = shape.identities();
         this.thresholds = new WindowThresholds(shape, policy, this::selector);
         this.wanted = new WantedGroups(policy, thresholds, this::selector);
-        this.ranks = new RankResponder(shape);
     }
 
     Span window() {
@@ -159,7 +161,7 @@ final class WindowOutbox {
     }
 
     long memoryBytes() {
-        return withholding.memoryBytes() + histograms.memoryBytes() + ranks.memoryBytes();
+        return withholding.memoryBytes() + histograms.memoryBytes() + (ranks == null ? 0 : ranks.memoryBytes());
     }
 
     boolean isSummarized() {
@@ -167,7 +169,7 @@ final class WindowOutbox {
     }
 
     int deferredGroups() {
-        return withholding.deferred().size();
+        return withholding.deferredGroups();
     }
 
     /** Merges deferred groups until the time is up. After the last of them, a top-up brings the hub tight caps. */
@@ -196,7 +198,7 @@ final class WindowOutbox {
         if (hasOnlyCaps()) {
             return changed ? 1 : 0;
         }
-        return Math.max(Math.max(wanted.cells() + ranks.cells(), changed ? 1 : 0), isPressed() ? 0 : openingCells());
+        return Math.max(Math.max(wanted.cells() + rankCells(), changed ? 1 : 0), isPressed() ? 0 : openingCells());
     }
 
     /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
@@ -213,7 +215,11 @@ final class WindowOutbox {
         if (hasOnlyCaps()) {
             return backlog();
         }
-        return Math.max(wanted.urgentCells() + ranks.cells(), changed ? 1 : 0);
+        return Math.max(wanted.urgentCells() + rankCells(), changed ? 1 : 0);
+    }
+
+    private long rankCells() {
+        return ranks == null ? 0 : ranks.cells();
     }
 
     FloodDetector flood() {
@@ -345,7 +351,7 @@ final class WindowOutbox {
         thresholds.forgetAsks();
         wanted = new WantedGroups(policy, thresholds, this::selector);
         histograms = new BandedHistograms(shape, policy);
-        ranks = new RankResponder(shape);
+        ranks = null;
         return !hasDroppedHistograms
                 && !(isSealed() && withholding.hasSummedCaps())
                 && withholding.takeBackSent(totals[0]);
@@ -400,6 +406,9 @@ final class WindowOutbox {
     }
 
     RankResponder ranks() {
+        if (ranks == null) {
+            ranks = new RankResponder(shape);
+        }
         return ranks;
     }
 
@@ -449,7 +458,8 @@ final class WindowOutbox {
         if (block.size() > 0) {
             blocks.add(new Block(List.of(window), formOf(block).applyTo(block, shape)));
         }
-        return takeStatus(taken.withheld(), taken.splits(), ranks.take(maxCells, frame), frame, now);
+        List<RankReply> replies = ranks == null ? List.of() : ranks.take(maxCells, frame);
+        return takeStatus(taken.withheld(), taken.splits(), replies, frame, now);
     }
 
     /** Call it before an increment is added. Merging the buckets of many small groups would take most of the uplink's time. */
@@ -464,7 +474,7 @@ final class WindowOutbox {
         if (histograms.needsFewBuckets()) {
             withholding.dropHistogramsExcept(policy.watched(), records);
             if (!hasDroppedHistograms) {
-                ranks.announceLackOfHistograms();
+                ranks().announceLackOfHistograms();
             }
             hasDroppedHistograms = true;
         }

@@ -29,10 +29,12 @@ final class WindowSeriesTracker {
 
     private final Cube cube;
     private final ViewOutboxes outboxes;
+    private final WindowPool pool;
     private final List<TrackedWindowSeries> followed = new ArrayList<>();
     private List<ViewDemand> demanded = List.of();
 
-    WindowSeriesTracker(Cube cube, ViewOutboxes outboxes) {
+    WindowSeriesTracker(Cube cube, ViewOutboxes outboxes, WindowPool pool) {
+        this.pool = pool;
         this.cube = cube;
         this.outboxes = outboxes;
     }
@@ -139,10 +141,50 @@ final class WindowSeriesTracker {
         for (ViewDemand demand : unsealed(sealedBefore)) {
             WindowSeries series = demand.windows().endingAfter(sealedBefore - demand.reachMillis());
             WindowSeries part = isHeld ? nextPartOf(series, demand.until(), present) : series;
+            if (isNew(part) && !isAdmitted(part, present, sealedBefore)) {
+                part = series.endingAfter(present);
+                if (series.overlaps() || part.first() >= demand.until()) {
+                    continue;
+                }
+            }
             if (isNew(part)) {
                 loadOpen(part, sealedBefore, demand.reachMillis() > 0);
                 followed.add(new TrackedWindowSeries(part, !part.equals(series)));
             }
+        }
+    }
+
+    /** Takes room in the pool for the windows of that series which may have records. The present ones need none, unless they slide. */
+    private boolean isAdmitted(WindowSeries series, long present, long sealedBefore) {
+        if (!series.overlaps() && series.first() + series.length() > present) {
+            return true;
+        }
+        long[] slices = cube.openSlices();
+        long newest = Math.max(sealedBefore, Arrays.stream(slices).max().orElse(sealedBefore));
+        long begun = Math.max(0, Math.floorDiv(newest - series.first(), series.slide()) + 1);
+        long begunBySeal = Math.max(0, Math.ceilDiv(sealedBefore - series.first(), series.slide()));
+        return pool.admit(Math.min(begun, begunBySeal + slices.length * Math.ceilDiv(series.length(), series.slide())));
+    }
+
+    /** Lets each series begin after its {@linkplain ViewOutboxes#held held} windows. */
+    void unfollowHeld() {
+        long heldUpTo = outboxes.heldUpTo();
+        for (TrackedWindowSeries one : List.copyOf(followed)) {
+            if (one.open.first() + one.open.length() <= heldUpTo) {
+                followed.remove(one);
+                TrackedWindowSeries rest = one.endingAfter(heldUpTo);
+                if (one.ready && isNew(rest.series)) {
+                    followed.add(rest);
+                }
+            }
+        }
+        dropUndemanded();
+        forgetUnfollowed();
+    }
+
+    void unfollowSliding() {
+        if (followed.removeIf(one -> one.series.overlaps())) {
+            forgetUnfollowed();
         }
     }
 

@@ -38,23 +38,35 @@ final class WithheldTotals {
 
     private static final int ROWS_PER_TIME_CHECK = 1_024;
 
+    /** The places of the withheld groups. They take over 2 kB even while they are empty. */
+    private final class Tables {
+        IndexedPartial unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
+        WithheldToSizeRatios sizes = new WithheldToSizeRatios(shape, unsent);
+        ColdGroups cold = new ColdGroups(shape, coarsener, WithheldTotals.this::merge);
+        final DeferredGroups deferred = new DeferredGroups(shape);
+
+        /** The rows that have been added to since the last {@link WithheldTotals#bounds}. */
+        final BitSet grown = new BitSet();
+
+        long memoryBytes() {
+            return unsent.memoryBytes() + sizes.memoryBytes() + cold.memoryBytes() + deferred.memoryBytes();
+        }
+    }
+
     private final ViewShape shape;
     private final Coarsener coarsener;
-    private IndexedPartial unsent;
+
+    /** Most windows pass on all that they get. So these are made at their first use, and dropped when the last group has left. */
+    private @Nullable Tables tables;
 
     /** What has crossed. Beyond {@link #FEW_SENT_CELLS} it is kept only while something is withheld, so it may lack some. */
-    private PartialTotals sent;
+    private @Nullable PartialTotals sent;
 
-    private WithheldToSizeRatios sizes;
-    private ColdGroups cold;
-    private DeferredGroups deferred;
     /** Null unless the window slides, and once it is summarized. */
     private @Nullable WindowSlides slides;
 
     private boolean isSpillShort;
     private @Nullable WithheldBounds withheldBounds;
-    /** The rows that have been added to since the last {@link #bounds}. */
-    private final BitSet grown = new BitSet();
 
     private int groups;
     private boolean namesVictims;
@@ -69,16 +81,22 @@ final class WithheldTotals {
     WithheldTotals(ViewShape shape, Coarsener coarsener) {
         this.shape = shape;
         this.coarsener = coarsener;
-        this.unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
-        this.sent = PartialTotals.empty(shape);
-        this.sizes = new WithheldToSizeRatios(shape, unsent);
-        this.cold = new ColdGroups(shape, coarsener, this::merge);
-        this.deferred = new DeferredGroups(shape);
+    }
+
+    private Tables madeTables() {
+        if (tables == null) {
+            tables = new Tables();
+        }
+        return tables;
+    }
+
+    boolean hasTables() {
+        return tables != null;
     }
 
     /** Its table, for reading. A row that counts no records withholds nothing. */
     KeyedTotals cells() {
-        return unsent.groups();
+        return madeTables().unsent.groups();
     }
 
     /** It must have no groups yet, and then gets them only through those slides. */
@@ -125,25 +143,27 @@ final class WithheldTotals {
     }
 
     ColdGroups cold() {
-        return cold;
+        return madeTables().cold;
     }
 
-    DeferredGroups deferred() {
-        return deferred;
+    int deferredGroups() {
+        return tables == null ? 0 : tables.deferred.size();
     }
 
     /** The lots of its cold and deferred groups, for reading. */
     Stream<ColdGroupRows> lots() {
-        return Stream.concat(cold.lots(), deferred.lots());
+        return tables == null
+                ? Stream.empty()
+                : Stream.concat(cold().lots(), madeTables().deferred.lots());
     }
 
     /** Its table and its lots, for reading. */
     Stream<ColdGroupRows> tables() {
-        return Stream.concat(Stream.of(new ColdGroupRows(shape, unsent, cells().allRows())), lots());
+        return Stream.concat(Stream.of(new ColdGroupRows(shape, madeTables().unsent, cells().allRows())), lots());
     }
 
     WithheldToSizeRatios sizes() {
-        return sizes;
+        return madeTables().sizes;
     }
 
     /** Adds to its bounds a cap for each of those thresholds that is relative. */
@@ -162,7 +182,7 @@ final class WithheldTotals {
                 .limit(RelativeCap.MAX_COUNT)
                 .toList();
         if (bounds.pressed()) {
-            sizes.forgetOffsets(); // They must fall as the groups that found no room are sent.
+            sizes().forgetOffsets(); // They must fall as the groups that found no room are sent.
         }
         return bounds.with(caps);
     }
@@ -181,12 +201,12 @@ final class WithheldTotals {
 
     /** For reading. */
     BitSet grownRows() {
-        return grown;
+        return madeTables().grown;
     }
 
     /** How many of the groups that it keeps withhold something. A deferred one may count several times, and those in slides are overestimated. */
     int groups() {
-        return groups + cold.size() + deferred.size() + groupsInSlides();
+        return groups + (tables == null ? 0 : cold().size()) + deferredGroups() + groupsInSlides();
     }
 
     /** How many of them are in its table. */
@@ -196,26 +216,24 @@ final class WithheldTotals {
 
     /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        PartialTotals crossing =
-                recordsForHistograms < Long.MAX_VALUE ? unsent.partial() : new PartialTotals(cells(), List.of());
+        PartialTotals crossing = recordsForHistograms < Long.MAX_VALUE
+                ? madeTables().unsent.partial()
+                : new PartialTotals(cells(), List.of());
         return Math.max(1, (double) SizeEstimator.cellsOf(crossing) / Math.max(1, cells().size()));
     }
 
     /** About how many cells that group would bring along. A long name counts only until it has crossed. */
     double cellsOf(GroupKey group) {
         long nameCells = SizeEstimator.cellsOfNames(1, group.bytes().length);
-        return Math.max(1, (double) unsent.partial().size() / Math.max(1, cells().size()))
+        return Math.max(1, (double) madeTables().unsent.partial().size() / Math.max(1, cells().size()))
                 + (nameCells == 0 || hasBeenTaken(group) ? 0 : nameCells);
     }
 
     long memoryBytes() {
         return isSummarized()
                 ? 0
-                : unsent.memoryBytes()
-                        + sent.memoryBytes()
-                        + sizes.memoryBytes()
-                        + cold.memoryBytes()
-                        + deferred.memoryBytes()
+                : (tables == null ? 0 : tables.memoryBytes())
+                        + (sent == null ? 0 : sent.memoryBytes())
                         + (slides == null ? 0 : slides.memoryBytes());
     }
 
@@ -225,7 +243,7 @@ final class WithheldTotals {
 
     /** Whether its caps are sums over several tables, which sending the largest groups cannot bring down to a threshold. */
     boolean hasSummedCaps() {
-        return isSummarized() || deferred.size() > 0 || (slides != null && slides.isBehind());
+        return isSummarized() || deferredGroups() > 0 || (slides != null && slides.isBehind());
     }
 
     /** It must be summarized. */
@@ -238,8 +256,7 @@ final class WithheldTotals {
         if (summary == null) {
             summary = new WithheldSummary(shape);
             addToSummary(tightBounds());
-            summary.noteSent(sent.groups());
-            sent = PartialTotals.empty(shape);
+            summary.noteSent(takeSent().groups());
             leaveSlides();
             clear();
         }
@@ -252,14 +269,14 @@ final class WithheldTotals {
 
     /** The same, but once the time is up, the remaining small groups are deferred. */
     void add(SharedTotalsDelta more, boolean isCrowded, BooleanSupplier hasTime) {
-        if (deferred.isFull()) {
+        if (madeTables().deferred.isFull()) {
             summarize();
         }
         if (summary != null) {
             summary.add(more.groups());
             return;
         }
-        if (!cold.spillOldLots() || !deferred.spillOldLots()) {
+        if (!cold().spillOldLots() || !madeTables().deferred.spillOldLots()) {
             isSpillShort = true;
             releaseAll();
         }
@@ -268,16 +285,16 @@ final class WithheldTotals {
 
     /** Merges deferred groups until the time is up. */
     void mergeDeferred(boolean isCrowded, BooleanSupplier hasTime) {
-        while (deferred.size() > 0 && hasTime.getAsBoolean()) {
-            ColdGroupRows lot = deferred.takeLot();
+        while (deferredGroups() > 0 && hasTime.getAsBoolean()) {
+            ColdGroupRows lot = madeTables().deferred.takeLot();
             addRows(new SharedTotalsDelta(lot.table(), shape), lot.rows(), isCrowded, hasTime);
         }
     }
 
     /** Moves all cold and deferred groups into the table, and those in slides unless some wait. */
     void releaseAll() {
-        cold.releaseAbove(0, 0, coldRows -> coldRows.rows().stream());
-        cold = new ColdGroups(shape, coarsener, this::merge);
+        cold().releaseAbove(0, 0, coldRows -> coldRows.rows().stream());
+        madeTables().cold = new ColdGroups(shape, coarsener, this::merge);
         mergeDeferred(false, () -> true);
         slides().filter(own -> !own.hasWaitingLots()).ifPresent(WindowSlides::releaseAll);
         withheldBounds = null;
@@ -285,17 +302,17 @@ final class WithheldTotals {
 
     /** Takes that table over without copying it. There must have been no groups so far. */
     void beginWith(IndexedPartial table) {
-        unsent = table;
-        sizes = new WithheldToSizeRatios(shape, unsent);
+        madeTables().unsent = table;
+        madeTables().sizes = new WithheldToSizeRatios(shape, madeTables().unsent);
         groups = table.groups().size();
-        grown.set(0, groups);
+        madeTables().grown.set(0, groups);
     }
 
     /** Adds all that the other withholds. The other must not be used afterwards. */
     void addAll(WithheldTotals other, BooleanSupplier hasTime) {
         if (summary == null && other.summary == null) {
-            add(new SharedTotalsDelta(other.unsent, shape), false, hasTime);
-            other.lots().forEach(lot -> deferred.add(lot.table(), lot.rows()));
+            add(new SharedTotalsDelta(other.madeTables().unsent, shape), false, hasTime);
+            other.lots().forEach(lot -> madeTables().deferred.add(lot.table(), lot.rows()));
             mergeDeferred(false, hasTime);
             return;
         }
@@ -308,12 +325,13 @@ final class WithheldTotals {
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */
     PartialTotals take(int[] rows, Collection<GroupKey> named) {
         slides().ifPresent(own -> own.release(named));
-        if (cold.size() > 0) {
-            cold.release(named);
+        if (cold().size() > 0) {
+            cold().release(named);
         }
-        if (deferred.size() > 0) {
-            Arrays.stream(rows).forEach(row -> deferred.release(cells().keys().get(row), this::merge));
-            named.forEach(name -> deferred.release(name.bytes(), this::merge));
+        if (deferredGroups() > 0) {
+            Arrays.stream(rows)
+                    .forEach(row -> madeTables().deferred.release(cells().keys().get(row), this::merge));
+            named.forEach(name -> madeTables().deferred.release(name.bytes(), this::merge));
         }
         PartialTotals taken = PartialTotals.empty(shape);
         Arrays.stream(rows).forEach(row -> move(row, taken));
@@ -334,9 +352,20 @@ final class WithheldTotals {
     }
 
     void noteSent(PartialTotals totals) {
-        if (groups() > 0 || sent.size() + totals.size() <= FEW_SENT_CELLS) {
+        if (totals.size() > 0 && (groups() > 0 || sentCells() + totals.size() <= FEW_SENT_CELLS)) {
+            sent = takeSent();
             sent.addAll(totals);
         }
+    }
+
+    private long sentCells() {
+        return sent == null ? 0 : sent.size();
+    }
+
+    private PartialTotals takeSent() {
+        PartialTotals taken = sent == null ? PartialTotals.empty(shape) : sent;
+        sent = null;
+        return taken;
     }
 
     /** Withholds again what has been taken out, and returns whether it then has all of so many records. */
@@ -344,9 +373,8 @@ final class WithheldTotals {
         if (summary != null) {
             return summary.takeBackSent(records);
         }
-        add(new SharedTotalsDelta(sent, shape), false);
-        sent = PartialTotals.empty(shape);
-        sizes = new WithheldToSizeRatios(shape, unsent);
+        add(new SharedTotalsDelta(takeSent(), shape), false);
+        madeTables().sizes = new WithheldToSizeRatios(shape, madeTables().unsent);
         return groups() > 0 && tightBounds().totals()[0] == records;
     }
 
@@ -357,7 +385,7 @@ final class WithheldTotals {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
-        boolean withCoarse = (pressed || namesVictims) && deferred.size() + groupsInSlides() == 0;
+        boolean withCoarse = (pressed || namesVictims) && deferredGroups() + groupsInSlides() == 0;
         return groups() == 0 ? quickBounds() : widen(survey(mayBeLoose).bounds(pressed, withCoarse));
     }
 
@@ -373,11 +401,11 @@ final class WithheldTotals {
     /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
     private WithheldBounds survey(boolean mayBeLoose) {
         if (withheldBounds == null || !mayBeLoose || !withheldBounds.serves(groups)) {
-            withheldBounds = new WithheldBounds(shape, cells(), groups, cold, coarsener);
+            withheldBounds = new WithheldBounds(shape, cells(), groups, madeTables().cold, coarsener);
         } else {
-            withheldBounds.raiseCapsTo(grown);
+            withheldBounds.raiseCapsTo(madeTables().grown);
         }
-        grown.clear();
+        madeTables().grown.clear();
         return withheldBounds;
     }
 
@@ -388,7 +416,7 @@ final class WithheldTotals {
     /** Makes the bounds of the table and the cold groups hold for all groups. It may change their arrays. */
     private Withheld widen(Withheld bounds) {
         slides().ifPresent(own -> own.addBoundsTo(bounds.caps(), bounds.totals()));
-        return deferred.addTo(bounds);
+        return madeTables().deferred.addTo(bounds);
     }
 
     private int groupsInSlides() {
@@ -399,15 +427,15 @@ final class WithheldTotals {
     private void addRows(SharedTotalsDelta more, BitSet rows, boolean isCrowded, BooleanSupplier hasTime) {
         if (!hasTime.getAsBoolean()) {
             BitSet heavy = takeHeavy(more, rows);
-            cold.release(heavy.stream()
+            cold().release(heavy.stream()
                     .mapToObj(row -> new GroupKey(more.groups().keys().get(row)))
                     .toList());
             heavy.stream().forEach(row -> merge(more.table(), row));
-        } else if ((isCrowded && !isSpillShort) || cold.size() > 0) {
+        } else if ((isCrowded && !isSpillShort) || cold().size() > 0) {
             int[] known = more.hashedKeys().rowsIn(cells().keys());
             var unknown = new BitSet();
             rows.stream().filter(row -> known[row] == NumberedKeySet.ABSENT).forEach(unknown::set);
-            rows.andNot(cold.add(more, unknown));
+            rows.andNot(cold().add(more, unknown));
             if (withheldBounds != null) {
                 withheldBounds.onColdGroupsAdded();
             }
@@ -415,7 +443,7 @@ final class WithheldTotals {
         } else {
             mergeInTime(more, rows, _ -> NumberedKeySet.ABSENT, hasTime);
         }
-        deferred.add(more.table(), rows);
+        madeTables().deferred.add(more.table(), rows);
     }
 
     /**
@@ -454,10 +482,10 @@ final class WithheldTotals {
         groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
         cells().merge(row, added, from);
         if (hasHistograms(row, added.get(from, 0))) {
-            unsent.mergeBuckets(row, more, from);
+            madeTables().unsent.mergeBuckets(row, more, from);
         }
-        grown.set(row);
-        sizes.forgetOffsets();
+        madeTables().grown.set(row);
+        sizes().forgetOffsets();
         if (withheldBounds != null) {
             withheldBounds.add(added, from);
         }
@@ -466,9 +494,9 @@ final class WithheldTotals {
     /** The widest of the caps of the table, the slides and each lot, if they all have one. */
     private Optional<RelativeCap> capLike(SendThreshold threshold) {
         List<Optional<RelativeCap>> caps = Stream.of(
-                        Stream.of(sizes.capLike(threshold, cells().allRows())),
+                        Stream.of(sizes().capLike(threshold, cells().allRows())),
                         slides().filter(own -> own.groups() > 0).map(own -> own.capLike(threshold)).stream(),
-                        cold.lotsAbove(0, 0).map(coldRows -> coldRows.sizes().capLike(threshold, coldRows.rows())))
+                        cold().lotsAbove(0, 0).map(coldRows -> coldRows.sizes().capLike(threshold, coldRows.rows())))
                 .flatMap(some -> some)
                 .toList();
         return caps.contains(Optional.empty())
@@ -484,13 +512,9 @@ final class WithheldTotals {
     }
 
     private void clear() {
-        sent = sent.size() <= FEW_SENT_CELLS ? sent : PartialTotals.empty(shape);
-        unsent = new IndexedPartial(PartialTotals.empty(shape), shape);
-        sizes = new WithheldToSizeRatios(shape, unsent);
-        cold = new ColdGroups(shape, coarsener, this::merge);
-        deferred = new DeferredGroups(shape);
+        sent = sentCells() <= FEW_SENT_CELLS ? sent : null;
+        tables = null;
         withheldBounds = null;
-        grown.clear();
         groups = 0;
     }
 
@@ -498,9 +522,9 @@ final class WithheldTotals {
     private void move(int row, PartialTotals target) {
         target.groups().add(cells(), row);
         if (hasHistograms(row, cells().get(row, 0))) {
-            unsent.moveBuckets(row, target);
+            madeTables().unsent.moveBuckets(row, target);
         }
-        sizes.onSending(row);
+        sizes().onSending(row);
         if (cells().get(row, 0) > 0) {
             if (withheldBounds != null) {
                 withheldBounds.subtract(row);

@@ -78,7 +78,8 @@ final class SharedSlidesTest {
     private final List<Hit> hits = new ArrayList<>();
     private final Queue<Runnable> slowLoads = new ArrayDeque<>();
     private final List<Span> loaded = new ArrayList<>();
-    private final ViewReporter channel = new ViewReporter(new HitCube(), VIEW.id(), VIEW, Schema.CDN);
+    private final ViewReporter channel =
+            new ViewReporter(new HitCube(), VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
     private final Map<Span, PartialTotals> delivered = new HashMap<>();
     private final Map<Span, Report.Status> statuses = new TreeMap<>();
     private final List<Report> reports = new ArrayList<>();

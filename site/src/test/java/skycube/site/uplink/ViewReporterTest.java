@@ -44,7 +44,7 @@ final class ViewReporterTest {
     @Test
     void noTopUpHoldsTheLinkForOverASecondAndAHalfWhenAFloodsCheapNamesRunOut() {
         var cube = new SealedCube(Map.of(FIRST, flood(100_000, 100_000), SECOND, flood(200_000, 100_000)));
-        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
 
         assertThat(groupsSent(channel, FIRST)).isEqualTo(100_000);
         assertThat(groupsSent(channel, SECOND)).isEqualTo(200_000);
@@ -56,7 +56,7 @@ final class ViewReporterTest {
     @Test
     void noTopUpHasMoreThanAFramesCellsHoweverCheapTheNamesBeforeThemWere() {
         var cube = new SealedCube(Map.of(FIRST, flood(40_000, 40_000), SECOND, flood(160_000, 40_000)));
-        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         groupsSent(channel, FIRST);
         WindowOutbox outbox = loaded(channel, SECOND);
         channel.topUp(List.of(outbox), 100_000, new FrameDraft(encoder, timer, 0, 100_000, 12_000_000), NOW);
@@ -70,7 +70,12 @@ final class ViewReporterTest {
     /** A hub takes each group that a report names for exact. */
     @Test
     void aRefreshInWhoseSecondSliceAFloodShowsNamesNoGroupInPart() {
-        var channel = new ViewReporter(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(
+                new SealedCube(Map.of(FIRST, flood(0, 0))),
+                VIEW.id(),
+                VIEW,
+                Schema.CDN,
+                OutboxBudget.UNLIMITED.newPool());
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
         var slices = new TreeMap<>(Map.of(0L, flood(35_000, 0), 5_000L, flood(1, 0)));
         IntStream.range(0, 35_000)
@@ -102,7 +107,7 @@ final class ViewReporterTest {
                 return 7;
             }
         };
-        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
         var cut = new Cube.Cut(1, 0, Map.of(VIEW.id(), new TreeMap<>()));
         channel.onCut(cut);
@@ -118,7 +123,12 @@ final class ViewReporterTest {
 
     @Test
     void aSealThatLeapsByDaysMakesNoOutboxForTheWindowsInBetween() {
-        var channel = new ViewReporter(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(
+                new SealedCube(Map.of(FIRST, flood(0, 0))),
+                VIEW.id(),
+                VIEW,
+                Schema.CDN,
+                OutboxBudget.UNLIMITED.newPool());
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
 
         for (long sealedBefore : new long[] {0, Duration.ofDays(3).toMillis()}) {
@@ -133,7 +143,12 @@ final class ViewReporterTest {
 
     @Test
     void aViewThatWithholdsManyGroupsKeepsItsRefreshWhileThatTakesLittleTime() {
-        var channel = new ViewReporter(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(
+                new SealedCube(Map.of(FIRST, flood(0, 0))),
+                VIEW.id(),
+                VIEW,
+                Schema.CDN,
+                OutboxBudget.UNLIMITED.newPool());
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 1_000, false, 10, false)), 0);
 
         for (int second = 0; second < 4; second++) {
@@ -164,7 +179,7 @@ final class ViewReporterTest {
                 return isBusy.get();
             }
         };
-        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         channel.demand(List.of(new ViewDemand(VIEW, new WindowSeries(60_000, 60_000, 0), 1_000, false, 10, false)), 0);
 
         for (int cut = 0; cut < 20; cut++) {

@@ -52,7 +52,8 @@ class WindowAskHandlerTest {
     void aSeriesThatReachesIntoExpiredTimeBeginsLaterAndLeavesTheOthersAlone() {
         var minutes = new WindowSeries(MINUTE, MINUTE, SEALED);
         var hours = new WindowSeries(60 * MINUTE, MINUTE, START + 5 * MINUTE);
-        var windows = new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN);
+        var windows =
+                new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         windows.demand(List.of(demand(minutes), demand(hours)));
         var gone = new ArrayList<Span>();
 
@@ -75,7 +76,10 @@ class WindowAskHandlerTest {
             throw new IOException("the node is down");
         });
         var windows = new WindowAskHandler(
-                cubeWith(new RetentionHorizon(START, KEPT_FROM, 0, 0, 0, START, 0)), VIEW, Schema.CDN);
+                cubeWith(new RetentionHorizon(START, KEPT_FROM, 0, 0, 0, START, 0)),
+                VIEW,
+                Schema.CDN,
+                OutboxBudget.UNLIMITED.newPool());
         var minutes = new WindowSeries(MINUTE, MINUTE, SEALED);
         windows.demand(List.of(demand(hours), demand(minutes)));
         followAndLoad(windows, 0);
@@ -107,7 +111,8 @@ class WindowAskHandlerTest {
     @Test
     void aDemandWithAnEndIsFollowedUntilItsLastWindowHasBeenReportedAsSealed() {
         var sliding = new WindowSeries(2 * MINUTE, MINUTE, SEALED);
-        var windows = new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN);
+        var windows =
+                new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         windows.demand(List.of(new ViewDemand(1, VIEW, sliding, SEALED + MINUTE, 5_000, true, 0, true)));
         windows.follower().follow(SEALED, new Now(0, SEALED));
         windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, new Now(0, 0));
@@ -128,7 +133,8 @@ class WindowAskHandlerTest {
         var window = new Span(KEPT_FROM + 5_000, KEPT_FROM + MINUTE);
         var latency = new View.Distribution(Schema.CDN.column("latency_us").orElseThrow(), Filter.all());
         var view = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of(latency));
-        var windows = new WindowAskHandler(cubeWithExpiredRecords(), view, Schema.CDN);
+        var windows =
+                new WindowAskHandler(cubeWithExpiredRecords(), view, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         var gone = new ArrayList<Span>();
         var now = new Now(0, 0);
         windows.onAsk(new Ask(view.id(), window, true, List.of(), List.of(), List.of()), 0, SEALED, now);
@@ -160,7 +166,7 @@ class WindowAskHandlerTest {
                 return result;
             }
         };
-        var windows = new WindowAskHandler(cube, view, Schema.CDN);
+        var windows = new WindowAskHandler(cube, view, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         Consumer<List<DistributionValueRange>> ask = ranges -> {
             windows.onAsk(new Ask(view.id(), window, false, List.of(), List.of(), ranges), 0, SEALED, new Now(0, 0));
             windows.poll(WindowAskHandler.Room.FOR_ANY, _ -> {}, new Now(0, 0));
@@ -185,7 +191,8 @@ class WindowAskHandlerTest {
             records.add(new PositionedBatch(1, START, floodAt(SEALED - MINUTE + 5_000 * slice)));
         }
         var sliding = new WindowSeries(2 * MINUTE, 5_000, SEALED - MINUTE - 5_000);
-        var windows = new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN);
+        var windows =
+                new WindowAskHandler(cubeWithExpiredRecords(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         windows.demand(List.of(demand(sliding)));
         windows.outboxes().limitLoads(true, 1 << 20);
 
@@ -280,7 +287,7 @@ class WindowAskHandlerTest {
         cube.keep(Set.of(VIEW));
         runTasks();
         cube.cut();
-        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN);
+        var channel = new ViewReporter(cube, VIEW.id(), VIEW, Schema.CDN, OutboxBudget.UNLIMITED.newPool());
         channel.windows().demand(List.of(demand(series)));
         return channel;
     }

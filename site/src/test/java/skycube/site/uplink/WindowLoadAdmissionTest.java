@@ -36,7 +36,7 @@ class WindowLoadAdmissionTest {
             .map(keys -> new View(Filter.all(), keys, List.of(View.Measure.RECORDS), List.of()))
             .toList();
     private final List<ViewReporter> channels = views.stream()
-            .map(view -> new ViewReporter(cube, view.id(), view, Schema.CDN))
+            .map(view -> new ViewReporter(cube, view.id(), view, Schema.CDN, OutboxBudget.UNLIMITED.newPool()))
             .toList();
     private final WindowLoadAdmission admission = new WindowLoadAdmission(new OutboxBudget(64 << 20, () -> 0), 8 << 20);
 

@@ -89,7 +89,7 @@ final class WithheldTotalsTest {
                     oracle.addAll(more.groups());
                 }
             }
-            mostDeferred = Math.max(mostDeferred, withholding.deferred().size());
+            mostDeferred = Math.max(mostDeferred, withholding.deferredGroups());
             assertBoundsHold(random.nextBoolean());
         }
         assertThat(mostDeferred).isPositive();

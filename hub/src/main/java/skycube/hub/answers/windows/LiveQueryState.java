@@ -75,6 +75,8 @@ public final class LiveQueryState {
     /** Its windows that ended by this time stay expired, whatever the retention is now. */
     private long expiredBy;
 
+    private boolean opensLate;
+
     /** @param finalBefore all windows that start before this are final */
     LiveQueryState(QueryDefinition definition, SharedPlan sharedPlan, FinalAnswerStore finals, long finalBefore) {
         this.definition = definition;
@@ -283,9 +285,7 @@ public final class LiveQueryState {
                     ? Math.min(coming.first(), old.startingFrom(until()).first())
                     : coming.first();
         }
-        for (int opened = 0;
-                owed(coming.first()) <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
-                opened++) {
+        for (int opened = 0; nextStart() <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE; opened++) {
             if (!hasParked(coming.window(coming.first()))) {
                 open(coming.window(coming.first()));
             }
@@ -310,9 +310,18 @@ public final class LiveQueryState {
         return coming != null && old.first() < recentFrom;
     }
 
-    /** The start of the next window to begin, once {@link #openWindows} has run. */
+    /** When the next window is to be opened, once {@link #openWindows} has run. That is its start, unless the query opens late. */
     long nextStart() {
-        return owed(requireNonNull(coming).first());
+        return owed(requireNonNull(coming).first())
+                + (opensLate ? windows().length() - windows().slide() : 0);
+    }
+
+    /** While this is set, each window is opened only for its last slide, or when somebody reads it. See {@link SlidingWindowBudget}. */
+    void setOpensLate(boolean isLate) {
+        if (isLate != opensLate) {
+            opensLate = isLate;
+            sharedPlan.onOpeningChanged();
+        }
     }
 
     /** Which windows are old, recent or yet to come was decided by a time that was wrong or is long past, so it is decided again as at a start. */

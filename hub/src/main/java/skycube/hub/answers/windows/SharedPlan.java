@@ -335,6 +335,11 @@ public final class SharedPlan {
         hasOldWindowsToOpen = queries.stream().anyMatch(LiveQueryState::hasOldWindowsToOpen);
     }
 
+    void onOpeningChanged() {
+        nextStart = Long.MIN_VALUE;
+        wake();
+    }
+
     void add(LiveQueryState query) {
         nextStart = Long.MIN_VALUE;
         queries.add(query);

@@ -90,6 +90,7 @@ public final class SharedPlans implements KnownViews {
     private final SiteNumbers siteNumbers;
     private final SiteSelection.Pool selections;
     private final DueQueue<SharedPlan> dueQueue;
+    private SlidingWindowBudget slidingWindows = new SlidingWindowBudget(queries.values(), Integer.MAX_VALUE);
     private Fleet fleet;
     private ParkedRangesMapping storedRanges;
     private long newQueriesFrom = Long.MAX_VALUE;
@@ -112,6 +113,15 @@ public final class SharedPlans implements KnownViews {
     /** It is run once for each query whose progress was stored by a release without nulls. */
     public void setMigration(BiConsumer<LiveQueryState, Schema> next) {
         migration = next;
+    }
+
+    /** Call it before the first query is added. */
+    public void limitSlidingWindows(long limit) {
+        slidingWindows = new SlidingWindowBudget(queries.values(), limit);
+    }
+
+    public SlidingWindowBudget slidingWindows() {
+        return slidingWindows;
     }
 
     /** @param next gives this hub's bundles that have a member, newest first */
@@ -291,6 +301,7 @@ public final class SharedPlans implements KnownViews {
             inheritors.forEach(LiveQueryState::disconnectFollowers);
             update(definitions, List.of());
             definitions.forEach(definition -> add(definition, compile(definition), true));
+            slidingWindows.review();
         }
     }
 
@@ -330,6 +341,7 @@ public final class SharedPlans implements KnownViews {
         update(live, List.of());
         live.stream().filter(mayInherit.negate()).forEach(query -> add(query, compile(query), false));
         live.stream().filter(mayInherit).forEach(query -> add(query, compile(query), !query.isLookBack()));
+        slidingWindows.review();
     }
 
     /** A query that is in both lists goes on as it is. */
@@ -391,6 +403,10 @@ public final class SharedPlans implements KnownViews {
                             Math.min(newQueriesFrom, definition.windows().first());
                 }
             }
+        }
+        if (Stream.concat(removed.stream(), added.stream())
+                .anyMatch(one -> one.windows().overlaps())) {
+            slidingWindows.review();
         }
     }
 
