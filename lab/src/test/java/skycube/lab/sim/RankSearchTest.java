@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import skycube.cube.ViewShape;
 import skycube.cube.aggregate.SpanValues;
 import skycube.hub.model.Answer;
 import skycube.hub.model.HubDependencies;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
@@ -123,6 +125,24 @@ class RankSearchTest {
         hubs.run(10);
 
         queries.assertFinalAndRightUpTo(70);
+    }
+
+    @Test
+    void dozensOfSearchesOfOneWindowGoOnSideBySide() {
+        var hubs = new TwoHubs(TestHooks.UNTOUCHED, 2, MANY_DOMAINS);
+        List<String> names = IntStream.range(1, 60).mapToObj(Integer::toString).toList();
+        names.forEach(percent -> hubs.call(EAST, (hub, now) -> hub.register(percentileOfMinute(percent), now)));
+
+        hubs.runUntil(128);
+
+        assertThat(names).allMatch(percent -> hubs.isFinal(EAST, "p" + percent, 60));
+    }
+
+    private static QueryRequest percentileOfMinute(String percent) {
+        String sql = "SELECT domain, quantile_disc(latency_us, %s) AS p FROM requests GROUP BY domain"
+                .formatted(Integer.parseInt(percent) / 100.0);
+        return new QueryRequest(
+                "p" + percent, sql, 60_000, 60_000, 5_000, false, OptionalLong.of(TwoHubs.at(60)), "test");
     }
 
     @Test

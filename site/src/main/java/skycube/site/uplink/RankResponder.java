@@ -17,10 +17,17 @@ import skycube.wire.RankReply;
 
 /** Serves the {@linkplain RankOrder rank searches} of one sealed window within one chain. Whatever it forgets, it can work out again. */
 final class RankResponder {
-    /** There is one for each list of percentiles and set of sites that the view's queries have. */
-    private static final int MOST_SEARCHES = 16;
+    /** There is a search for each list of percentiles and set of sites that the view's queries have. They may take this much together. */
+    private static final long MOST_SEARCH_BYTES = 48 << 20;
 
-    private static final int MOST_REPLIES = 16 * MOST_SEARCHES;
+    /** So many searches are kept whatever their size. */
+    private static final int LEAST_SEARCHES = 16;
+
+    private static final long MOST_REPLY_BYTES = 8 << 20;
+    private static final int LEAST_REPLIES = 16 * LEAST_SEARCHES;
+
+    /** What a search or a reply takes, with its order, beside its contents. */
+    private static final long ENTRY_BYTES = 500;
 
     private final ViewShape shape;
 
@@ -111,16 +118,20 @@ final class RankResponder {
     }
 
     private void trim() {
-        while (counters.size() > MOST_SEARCHES) {
-            counters.pollFirstEntry();
+        long searchBytes = counters.values().stream()
+                .mapToLong(counter -> ENTRY_BYTES + counter.memoryBytes())
+                .sum();
+        while (counters.size() > LEAST_SEARCHES && searchBytes > MOST_SEARCH_BYTES) {
+            searchBytes -= ENTRY_BYTES + counters.pollFirstEntry().getValue().memoryBytes();
         }
-        if (replies.size() > MOST_REPLIES) {
+        long replyBytes = replies.values().stream()
+                .mapToLong(reply -> ENTRY_BYTES + reply.length)
+                .sum();
+        if (replies.size() > LEAST_REPLIES && replyBytes > MOST_REPLY_BYTES) {
             replies.clear();
             frames.clear();
+            replyBytes = 0;
         }
-        memoryBytes = counters.values().stream()
-                        .mapToLong(RankCounter::memoryBytes)
-                        .sum()
-                + replies.values().stream().mapToLong(reply -> reply.length).sum();
+        memoryBytes = searchBytes + replyBytes;
     }
 }
