@@ -10,4 +10,4 @@ Area: SQL.
 
 **Cost.** For its first 15 s an ended window counts as an open one, or every question without `final` would fail for some seconds of each window. One site's raised lateness ends all questions that much earlier.
 
-**Tests.** `WholeAnswersTest`, `PostgresCoverageTest`.
+**Tests.** `WholeAnswersTest`, `PostgresCoverageTest`, `PartAnswerSourceTest`.

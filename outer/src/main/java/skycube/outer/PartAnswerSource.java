@@ -6,6 +6,7 @@ import skycube.cube.Span;
 import skycube.hub.model.Answer;
 import skycube.hub.model.MissingReason;
 import skycube.sql.Plan;
+import skycube.wire.ClusterLayout;
 
 /** Answers queries in the sites' dialect: a hub by asking the sites, and a site node from its own cube. */
 public interface PartAnswerSource {
@@ -17,9 +18,10 @@ public interface PartAnswerSource {
         return true;
     }
 
-    /** A site that holds its seals back must not keep all questions in the past, so they end 15 s ago at the earliest. */
-    static long endOfQuestion(long sealed, long time) {
-        return Math.max(Span.sliceOf(Math.clamp(sealed, 0, time)), Span.sliceOf(time - 15_000 - 1) + Span.SLICE_MILLIS);
+    /** A site that holds its seals back must not keep all questions in the past, so they end 15 s ago at the earliest, or earlier by as much as the lateness was raised. */
+    static long endOfQuestion(long sealed, long time, long latenessMillis) {
+        long earliest = time - 15_000 - Math.max(0, latenessMillis - ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
+        return Math.max(Span.sliceOf(Math.clamp(sealed, 0, time)), Span.sliceOf(earliest - 1) + Span.SLICE_MILLIS);
     }
 
     /**

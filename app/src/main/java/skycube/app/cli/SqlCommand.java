@@ -20,6 +20,8 @@ import skycube.app.topology.Times;
 public final class SqlCommand implements Subcommand, Callable<Integer> {
     private static final Pattern MAY_SET_BEGINNING = Pattern.compile("(?i)\\b(ts|answers)\\b");
 
+    private static final Pattern READS_ANSWERS = Pattern.compile("(?i)\\banswers\"?\\.");
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
@@ -43,9 +45,8 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
             names = "--to",
             paramLabel = "TIME",
             converter = TimeArgument.class,
-            defaultValue = "-10s",
-            description = "Likewise (default: -10s, which healthy sites have sealed).")
-    private long to;
+            description = "Likewise (default: the newest time that the sites have sealed, or -10s for answers).")
+    private @Nullable Long to;
 
     @Option(
             names = "--site",
@@ -102,7 +103,13 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
     }
 
     private JsonNode send(FailoverClient nodes, @Nullable Long start) {
-        var request = Json.object().put("sql", sql).put("to", to).put("timeout", timeout);
+        var request = Json.object().put("sql", sql).put("timeout", timeout);
+        if (to != null) {
+            request.put("to", to);
+        } else if (READS_ANSWERS.matcher(sql).find()) {
+            // Without an end, that table would have the windows that have only just begun.
+            request.put("to", new TimeArgument().convert("-10s"));
+        }
         if (start != null) {
             request.put("from", start);
         }

@@ -220,7 +220,8 @@ final class SiteNode {
                 cube,
                 barrier,
                 pages,
-                expressionOwners);
+                expressionOwners,
+                node.site().latenessMillis());
         var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .auditedBy(node.openAudit())

@@ -63,6 +63,7 @@ final class SqlApi {
     private final ReadBarrier barrier;
     private final AnswerPages pages;
     private final ExpressionOwners expressionOwners;
+    private final long latenessMillis;
     private final SharedCapacity places = new SharedCapacity(MAX_QUESTIONS);
 
     SqlApi(
@@ -74,7 +75,9 @@ final class SqlApi {
             SiteCube cube,
             ReadBarrier barrier,
             AnswerPages pages,
-            ExpressionOwners expressionOwners) {
+            ExpressionOwners expressionOwners,
+            long latenessMillis) {
+        this.latenessMillis = latenessMillis;
         var children = new DuckDbPool(OUTER_SQL);
         var lookups = new Lookups(() -> new LookupIndex(catalog.get()));
         var quotas = new QuotaEnforcer((_, _) -> 0, SystemClock::elapsed); // No answer of a site node crosses a link.
@@ -117,7 +120,8 @@ final class SqlApi {
                             .mark()
                             .map(AppliedPositionTracker.Mark::sealedBefore)
                             .orElse(0L),
-                    SystemClock.now().wall());
+                    SystemClock.now().wall(),
+                    latenessMillis);
         }
 
         @Override

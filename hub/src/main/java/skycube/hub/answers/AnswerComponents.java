@@ -447,4 +447,9 @@ public final class AnswerComponents implements AnswerMessageListener {
     public DerivedResultStore derivedFinals() {
         return finals.derived();
     }
+
+    /** How long that site waits for records before it seals their time, in milliseconds. */
+    public long latenessOf(String site) {
+        return needs.latenessOf(site);
+    }
 }

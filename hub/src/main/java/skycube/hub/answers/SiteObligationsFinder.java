@@ -131,8 +131,11 @@ final class SiteObligationsFinder {
 
     /** A healthy site always has some windows that have just ended, and it does not owe those yet. */
     private boolean isDue(SiteStanding site, long millisSinceEnd) {
-        long lateness = latenessMillis.getOrDefault(site.name(), ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
-        return !site.isReachable() || millisSinceEnd > lateness + FINAL_WITHIN_MILLIS;
+        return !site.isReachable() || millisSinceEnd > latenessOf(site.name()) + FINAL_WITHIN_MILLIS;
+    }
+
+    long latenessOf(String site) {
+        return latenessMillis.getOrDefault(site, ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
     }
 
     private BitSet setOf(Stream<SiteStanding> sites) {

@@ -39,7 +39,8 @@ public final class HubPartSource implements PartAnswerSource {
 
     @Override
     public long newestSealed() {
-        return hub.ask((it, now) -> PartAnswerSource.endOfQuestion(it.sealedByReachableSites(now), it.time(now)));
+        return hub.ask((it, now) -> PartAnswerSource.endOfQuestion(
+                it.sealedByReachableSites(now), it.time(now), it.latenessOfReachableSites(now)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package skycube.outer.hub;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -102,7 +103,21 @@ public final class OldCutRenewer {
         StoredQueryDecomposition old = stored.definition().cut().orElseThrow();
         return present.stored().stream()
                 .allMatch(cut -> CutQueryCodec.load(cut).equals(stored.cut())
+                        && readsOf(cut).equals(readsOf(old))
                         && CutQueryCodec.loadSharedColumns(cut).equals(CutQueryCodec.loadSharedColumns(old)));
+    }
+
+    /** What the cutter has made of a query's reads of answers, without what follows from the sources' settings. */
+    private static List<List<?>> readsOf(StoredQueryDecomposition cut) {
+        return CutQueryCodec.loadDerived(cut).stream()
+                .flatMap(derived -> derived.sources().stream()
+                        .<List<?>>map(source -> List.of(
+                                derived.locations(),
+                                source.read(),
+                                source.merges(),
+                                source.groupedKeys(),
+                                source.bands())))
+                .toList();
     }
 
     private CompletableFuture<?> replace(QueryDefinition query, QueryRequest request) {
