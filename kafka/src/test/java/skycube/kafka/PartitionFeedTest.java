@@ -30,6 +30,7 @@ import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.LeaseTime;
 import skycube.shipper.delivery.RetryingSender;
+import skycube.testing.KnownBug;
 
 /** The record at each offset has a time of as many milliseconds after {@link #FIRST_MILLIS}. */
 @Timeout(60)
@@ -316,6 +317,18 @@ class PartitionFeedTest {
 
         assertThat(upgraded.progress().done()).isEqualTo(2);
         assertThat(textOf(sendNext(upgraded, shield))).isBlank();
+    }
+
+    @Test
+    @KnownBug(value = "a misspelt value in only_if passes over every record", failsWith = "saved or rejected")
+    void theRecordsThatASlipInTheConditionPassesOverAreKept() throws InterruptedException {
+        format = FormatResolver.forRequest("like = fastly", "only_if = fastly_is_edge ture");
+        String visitor = """
+                {"timestamp":1699000000,"host":"a.b","url":"/x","response_status":200,"fastly_is_edge":true}""";
+
+        Batch batch = sendNext(resumed(Progress.at(0, "fra")), visitor);
+
+        assertThat(textOf(batch)).as("what is saved or rejected").isNotBlank();
     }
 
     @ParameterizedTest

@@ -32,6 +32,7 @@ import skycube.app.CommandFailure;
 import skycube.app.Main;
 import skycube.lab.client.NodeHttpClient;
 import skycube.lab.client.Wait;
+import skycube.testing.KnownBug;
 
 abstract class CommandChecks {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
@@ -433,6 +434,19 @@ abstract class CommandChecks {
         assertThat(refused.out()).isEmpty();
         assertThat(refused.exitCode()).isEqualTo(CommandFailure.REFUSED);
         assertThat(refused.err()).contains("dear was not added");
+    }
+
+    @Test
+    @KnownBug(value = "a reader is checked only after its source has been applied", failsWith = "what was applied")
+    void aFolderWithAnInvalidReaderOfANewQueryChangesNothing(@TempDir Path folder) throws Exception {
+        Files.writeString(folder.resolve("unread.yaml"), "sql: " + COUNT);
+        Files.writeString(folder.resolve("reader.yaml"), "sql: SELECT sum(missing) FROM answers.unread");
+
+        Stage.Ran refused = run("query", "apply", folder.toString());
+        run("query", "rm", "unread");
+
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.out()).as("what was applied").isEmpty();
     }
 
     @Test
