@@ -307,7 +307,7 @@ public final class SealPolicy {
             advancedAt = time > reached ? now.elapsed() : advancedAt;
             reached = Math.max(reached, time);
             long lag = now.wall() - reached;
-            learnUsualLag(lag, excused || lag > latenessMillis, now);
+            learnUsualLag(Math.max(0, lag), excused || lag > latenessMillis, now);
             putBehindAt = lag <= latenessMillis ? Now.LONG_AGO : excused ? now.elapsed() : putBehindAt;
             boolean isRecovering = advancedAt == now.elapsed() && now.since(putBehindAt) < RECOVERY_MILLIS;
             if (excused
