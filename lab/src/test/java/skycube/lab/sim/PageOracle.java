@@ -83,8 +83,11 @@ final class PageOracle {
             int first = second(period.from());
             // The windows that would end between the last old one and the first new one are judged too, once they have
             // ended.
-            boolean hasLeadIn = lastEnd != Integer.MIN_VALUE && series.overlaps() && period.from() < period.until();
-            int from = hasLeadIn ? Math.min(first, lastEnd + slide - length) : first;
+            boolean hasLeadIn = period.definition().replacement().isPresent()
+                    && series.overlaps()
+                    && period.from() < period.until();
+            int after = Math.max(lastEnd, second(period.definition().createdAt()));
+            int from = hasLeadIn ? Math.min(first, after / slide * slide + slide - length) : first;
             for (int start = from; at(start) < period.until() && start < until; start += slide) {
                 int end = start + length;
                 boolean waitsForEnd = model.waitsForEnd || start < first;
