@@ -15,4 +15,6 @@ Area: the hub.
 | What judges the gap before a longer sliding window is full? | Its young first window, nothing, windows that begin before the edit, or one-time questions | Questions (`LeadInWindows`). The young window judges a ratio on less than its span, which was the false page. My first fix judged nothing, which blinds a rule for an hour after an edit from a minute to an hour. Earlier windows cannot be added, since a start has one definition |
 | How often is such a question asked? | Every 10 s, or once a slide | Once a slide, since each makes every site read a whole window. So a page can be a slide late there |
 
+**What the seeds found.** My first version kept one last end for all earlier rhythms. After two edits, the middle rhythm then held a page until the oldest had ended (seed 1051 of `RandomRulesTest`).
+
 **The stored form is unchanged.** An alert is stored with its group under the definition that last had its row, which its window's end identifies. If two definitions have that end, the stored page's labels decide.

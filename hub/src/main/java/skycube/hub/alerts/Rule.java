@@ -17,7 +17,7 @@ import skycube.wire.AlertRule;
  * @param name the query's, which is the label {@code alertname}
  * @param windows {@linkplain RuleHistory#windowsUpTo with those of the earlier definitions} that have the same rhythm
  * @param createdAt windows that had ended by then raise no alert
- * @param earlierEnd the last end of the query's windows that began before these, or else the least long
+ * @param earlierEnds for each of the query's earlier rhythms, by the start of its first window, the end of its last
  */
 record Rule(
         String name,
@@ -25,12 +25,12 @@ record Rule(
         AnswerFeed.Shape shape,
         WindowSeries windows,
         long createdAt,
-        long earlierEnd) {
+        Map<Long, Long> earlierEnds) {
     private static final String ROW_NUMBER = "row";
 
     /** That of a query whose windows have always had that rhythm. */
     Rule(String name, AlertRule settings, AnswerFeed.Shape shape, WindowSeries windows, long createdAt) {
-        this(name, settings, shape, windows, createdAt, Long.MIN_VALUE);
+        this(name, settings, shape, windows, createdAt, Map.of());
     }
 
     /** The same for a query whose rows may be there for want of any site's records. */
@@ -41,7 +41,12 @@ record Rule(
                 new AnswerFeed.Shape(shape.groupColumns(), true, Map.of(), shape.knowsSites()),
                 windows,
                 createdAt,
-                earlierEnd);
+                earlierEnds);
+    }
+
+    /** The last end of the query's windows that began before these, or else the least long. */
+    long earlierEnd() {
+        return earlierEnds.values().stream().reduce(Long.MIN_VALUE, Math::max);
     }
 
     /** Whether those can be the texts of one of its groups, as {@link #labelsOf} takes them. */

@@ -107,7 +107,9 @@ final class RuleHistory {
                                 < definition.windows().first()
                                         + definition.windows().length())
                 .map(definition -> new LeadInWindows.Gap(
-                        definition, Math.max(definition.createdAt(), lastEndBefore(definition.windows(), known))))
+                        definition,
+                        lastEndsBefore(definition.windows(), known).values().stream()
+                                .reduce(definition.createdAt(), Math::max)))
                 .filter(gap -> gap.after() < time)
                 .findFirst();
     }
@@ -187,20 +189,25 @@ final class RuleHistory {
                             shapes.computeIfAbsent(definition.id(), _ -> feed.shapeOf(definition)),
                             windows,
                             first.createdAt(),
-                            lastEndBefore(windows, history)));
+                            lastEndsBefore(windows, history)));
         });
     }
 
-    /** The last end of the windows that begin before those, and that a rule judges. It is the least long if there are none. */
-    private long lastEndBefore(WindowSeries windows, QueryHistory known) {
+    /** See {@link Rule#earlierEnds}. It has the windows that begin before those, and that a rule judges. */
+    private Map<Long, Long> lastEndsBefore(WindowSeries windows, QueryHistory known) {
         QueryDefinition first = firstRuleOf(known);
-        return known.periods().stream()
-                .filter(period -> period.from() < period.until() && period.until() <= windows.first())
-                .filter(period -> settingsOf(period.definition(), first).isPresent())
-                .mapToLong(period -> {
-                    WindowSeries own = period.definition().windows();
-                    return own.startingFrom(period.until()).first() - own.slide() + own.length();
-                })
-                .reduce(Long.MIN_VALUE, Math::max);
+        var lastEnds = new HashMap<Long, Long>();
+        WindowSeries rhythm = null;
+        for (DefinitionPeriod period : known.periods()) {
+            WindowSeries own = period.definition().windows();
+            if (period.from() < period.until() && period.until() <= windows.first()) {
+                rhythm = rhythm != null && rhythm.hasSameRhythm(own) ? rhythm : own;
+                if (settingsOf(period.definition(), first).isPresent()) {
+                    lastEnds.put(
+                            rhythm.first(), own.startingFrom(period.until()).first() - own.slide() + own.length());
+                }
+            }
+        }
+        return lastEnds;
     }
 }

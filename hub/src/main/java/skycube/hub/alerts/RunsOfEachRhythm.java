@@ -20,6 +20,8 @@ final class RunsOfEachRhythm {
         final TrueWindowRuns runs;
         /** The newest window that has proved the row absent. */
         long absentIn = Long.MIN_VALUE;
+        /** Whether a window of a later rhythm, which ends after its last, has done so. */
+        boolean isOver;
 
         Rhythm(Rule rule) {
             windows = rule.windows();
@@ -34,7 +36,7 @@ final class RunsOfEachRhythm {
         }
 
         boolean hasUnendedRun() {
-            return runs.all().stream().anyMatch(run -> run.last() > absentIn);
+            return !isOver && runs.all().stream().anyMatch(run -> run.last() > absentIn);
         }
     }
 
@@ -54,9 +56,14 @@ final class RunsOfEachRhythm {
     boolean onProvedAbsent(Rule rule, long window) {
         Rhythm own = rhythmOf(rule);
         own.absentIn = Math.max(own.absentIn, window);
+        for (Rhythm earlier : rhythms.headMap(own.windows.first()).values()) {
+            if (window > rule.earlierEnds().getOrDefault(earlier.windows.first(), Long.MIN_VALUE)) {
+                earlier.isOver = true;
+            }
+        }
         return rhythms.values().stream()
-                .filter(other -> !other.windows.hasSameRhythm(own.windows))
-                .filter(other -> other.windows.first() > own.windows.first() || window <= own.earlierEnd)
+                .filter(other ->
+                        !other.windows.hasSameRhythm(own.windows) || other.windows.first() < own.windows.first())
                 .noneMatch(Rhythm::hasUnendedRun);
     }
 

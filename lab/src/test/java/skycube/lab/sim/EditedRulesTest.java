@@ -132,6 +132,17 @@ class EditedRulesTest {
         assertThat(trial.pagesOf("few")).hasSize(2).last().matches(second -> 150 <= second && second <= 165);
     }
 
+    @Test
+    void aRhythmThatHasNoMoreWindowsHoldsNoPageWhileAnOlderOneStillHas() throws InterruptedException {
+        RuleTrial trial = failing(135, 150);
+        trial.putAt(20, rule("errors", BY_DOMAIN + " AND n > 1000", 120, 120, 0));
+        trial.putAt(125, rule("errors", BY_DOMAIN, 10, 10, 0));
+        trial.putAt(143, rule("errors", BY_DOMAIN, 5, 5, 0));
+        trial.hubs().runUntil(175);
+
+        assertThat(trial.pagesOf("errors")).hasSize(2);
+    }
+
     private static RuleTrial failing(int from, int until) {
         return new RuleTrial(
                 second -> List.of(new Requests("shop", from <= second && second < until ? 500 : 200, 1, 20)));
