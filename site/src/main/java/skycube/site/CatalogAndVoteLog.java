@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skycube.wire.AddedFieldStartTimes;
 import skycube.wire.Catalog;
+import skycube.wire.ClusterLayout;
 import skycube.wire.SignedEntry;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
@@ -17,6 +18,11 @@ public interface CatalogAndVoteLog {
     /** It has every added field of a {@link #catalog} that was read before. Cheap. */
     default AddedFieldStartTimes keptFrom() {
         return AddedFieldStartTimes.NONE;
+    }
+
+    /** The lateness that is in force. Cheap. */
+    default long latenessMillis() {
+        return ClusterLayout.Site.DEFAULT_LATENESS_MILLIS;
     }
 
     /**

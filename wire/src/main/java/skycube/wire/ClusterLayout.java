@@ -19,6 +19,7 @@ public record ClusterLayout(Schema schema, List<String> hubs, List<Site> sites) 
      */
     public record Site(SiteLocation place, String home, long since, long until, long latenessMillis) {
         public static final long DEFAULT_LATENESS_MILLIS = 2_000;
+        public static final int MAX_LATENESS_MILLIS = 3_600_000;
 
         public Site(SiteLocation place, String home, long since, long until) {
             this(place, home, since, until, DEFAULT_LATENESS_MILLIS);

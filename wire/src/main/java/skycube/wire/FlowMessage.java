@@ -11,6 +11,8 @@ import skycube.cube.Span;
 
 /** The messages that tell a site how much a hub can take, and needs. {@link FlowMessageFormats} has their bytes. */
 public sealed interface FlowMessage extends Message {
+    /** The lateness that is in force at the sending site. Its seals trail the time by as much. */
+    record Lateness(long millis) implements FlowMessage {}
     /**
      * A site's records over the span that ends at {@code through}, and is at most an hour long.
      *

@@ -16,6 +16,11 @@ import skycube.wire.FlowMessage.Watched;
 final class FlowMessageFormats {
     static final List<MessageFormat<?>> ALL = List.of(
             format(190, FlowMessage.RecordRate.class, FlowMessage.RecordRate::write, FlowMessage.RecordRate::read),
+            format(
+                    197,
+                    FlowMessage.Lateness.class,
+                    (m, out) -> out.varint(m.millis()),
+                    in -> new FlowMessage.Lateness(in.below(ClusterLayout.Site.MAX_LATENESS_MILLIS + 1))),
             format(9, FlowControl.class, FlowMessageFormats::writeFlowControl, FlowMessageFormats::readFlowControl),
             format(
                     180,

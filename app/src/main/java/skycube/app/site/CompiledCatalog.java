@@ -80,6 +80,11 @@ final class CompiledCatalog implements CatalogAndVoteLog {
     }
 
     @Override
+    public long latenessMillis() {
+        return log.settings().latenessMillis();
+    }
+
+    @Override
     public void remember(List<SignedEntry> entries) {
         log.remember(entries);
     }

@@ -15,7 +15,6 @@ import skycube.wire.ClusterLayout;
 /** Reads one topology, and checks what no single key can: that names and addresses are not used twice. */
 final class TopologyReader {
     private static final int NODES_PER_SITE = 3;
-    private static final long MAX_LATENESS_MILLIS = 3_600_000;
 
     private final ConfigValueReader root;
     private final List<String> hubNames;
@@ -93,7 +92,7 @@ final class TopologyReader {
         long until = site.get("until").as(Times::plausibleInstant, Long.MAX_VALUE);
         site.get("until").require(since < until, "must be later than since");
         long lateness = site.get("lateness").as(Times::duration, ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
-        site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");
+        site.get("lateness").require(lateness <= ClusterLayout.Site.MAX_LATENESS_MILLIS, "must be 1h at most");
         var nodes = site.get("nodes").items().stream().map(this::node).toList();
         site.get("nodes").require(nodes.size() == NODES_PER_SITE, "expected three nodes, found " + nodes.size());
         return new Topology.Site(
@@ -105,7 +104,7 @@ final class TopologyReader {
 
     /** A shorter wait would run out between two renewals. Hubs open no window that lies much over an hour beyond the seals. */
     private static long producerWait(ConfigValueReader setting, long lateness) {
-        long longest = MAX_LATENESS_MILLIS + 300_000 - lateness;
+        long longest = ClusterLayout.Site.MAX_LATENESS_MILLIS + 300_000 - lateness;
         long wait = setting.as(Times::duration, Math.min(longest, SiteSettings.DEFAULT_PRODUCER_WAIT_MILLIS));
         setting.require(
                 wait >= 5_000 && wait <= longest, "must be 5s at least, and together with lateness 65m at most");

@@ -129,7 +129,7 @@ public final class AnswerComponents implements AnswerMessageListener {
         largeFinals = new LargeFinals(ledger, sharedPlans, sitesFinder, publisher, lossNotes, tails, builder);
         evaluator = new Evaluator(sitesFinder, ledger, orders, workerPool, largeFinals, publisher, lossNotes, budget);
         upkeep = new WindowTotalsUpkeep(windowStore, sharedPlans, links, budget, parts.memoryBytes());
-        needs = new SiteObligationsFinder(sharedPlans, links, largeFinals, parts.layout());
+        needs = new SiteObligationsFinder(sharedPlans, links, largeFinals);
         watched = new WatchedPlans(sharedPlans, links.peer().watchedViews());
         reader = new AnswerReader(sharedPlans, finals, expiry, links, clock, watched, ledger, workerPool.failures());
         var refinement =

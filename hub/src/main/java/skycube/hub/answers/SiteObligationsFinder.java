@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -19,7 +18,6 @@ import skycube.hub.links.SiteStanding;
 import skycube.hub.links.SiteStandings;
 import skycube.hub.model.RetentionHold;
 import skycube.hub.model.SiteNumbers;
-import skycube.wire.ClusterLayout;
 import skycube.wire.FleetSite;
 
 /** Says what the windows that are not final still need of each site: what it must keep, and what it has yet to send. */
@@ -43,18 +41,15 @@ final class SiteObligationsFinder {
     private final SiteNumbers numbers;
     private final LinkState links;
     private final LargeFinals largeFinals;
-    private final Map<String, Long> latenessMillis;
 
     private Map<String, Long> neededFrom = Map.of();
     private @Nullable Walk walk;
 
-    SiteObligationsFinder(SharedPlans sharedPlans, LinkState links, LargeFinals largeFinals, ClusterLayout file) {
+    SiteObligationsFinder(SharedPlans sharedPlans, LinkState links, LargeFinals largeFinals) {
         this.sharedPlans = sharedPlans;
         this.links = links;
         this.largeFinals = largeFinals;
         numbers = sharedPlans.siteNumbers();
-        latenessMillis = file.sites().stream()
-                .collect(Collectors.toMap(ClusterLayout.Site::name, ClusterLayout.Site::latenessMillis));
     }
 
     void refresh(long time) {
@@ -135,7 +130,7 @@ final class SiteObligationsFinder {
     }
 
     long latenessOf(String site) {
-        return latenessMillis.getOrDefault(site, ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
+        return links.sites().latenessOf(site);
     }
 
     private BitSet setOf(Stream<SiteStanding> sites) {

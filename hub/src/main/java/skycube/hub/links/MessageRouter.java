@@ -164,6 +164,10 @@ final class MessageRouter {
             SiteSession from, Message message, Catalog catalog, AnswerMessageListener listener, Now now) {
         switch (message) {
             case FleetMessage.FleetWanted _ -> from.session().send(fleetIn(catalog), now);
+            case FlowMessage.Lateness lateness -> {
+                sites.onLateness(from.site(), lateness.millis());
+                peer.send(new Relayed(from.site(), lateness), now);
+            }
             case FlowMessage.RecordRate rate -> siteRates.onReport(from.site(), rate, now);
             case EncodedFrame frame -> onFrame(from, frame, now);
             case FrameMessage.RenewalOffer(var chain) ->
@@ -235,6 +239,7 @@ final class MessageRouter {
             case Relayed(String site, CatalogMessage.ChangesWanted(long request)) ->
                 syncs.onRelayWanted(site, request, catalog, now);
             case Relayed(String site, CatalogMessage.ChangesSent(long request)) -> syncs.onRelayDone(site, request);
+            case Relayed(String site, FlowMessage.Lateness(long millis)) -> sites.onLateness(site, millis);
             case PeerMessage.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
             case Relayed(String site, TailMessage about) -> {
                 peer.onBulk(bulkBytesOf(about), arrivedAt);

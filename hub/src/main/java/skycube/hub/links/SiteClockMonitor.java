@@ -22,7 +22,7 @@ public final class SiteClockMonitor {
     private static final long TELL_MILLIS = 5_000;
 
     /** Two slow clocks show only in the seal, which otherwise trails the time by the lateness and up to a slice. */
-    private static final long LAGGING_SEAL_MILLIS = 15_000;
+    private static final long LAGGING_SEAL_MILLIS = 13_000;
 
     /** A finding outlasts a change of the site's leader. */
     private static final long FINDING_LIFE_MILLIS = 60_000;
@@ -88,7 +88,7 @@ public final class SiteClockMonitor {
             boolean agrees = estimate.leaderAgreesWith(time);
             boolean isSuspect = !agrees
                     || estimate.sealed() > time + TOLERANCE_MILLIS
-                    || estimate.sealed() < time - LAGGING_SEAL_MILLIS
+                    || estimate.sealed() < time - sites.latenessOf(site) - LAGGING_SEAL_MILLIS
                     || findings.containsKey(site);
             if (isSuspect && agreeing > (agrees ? 1 : 0)) {
                 voters.send(site, new VoteRequest.TellTime(Math.min(time, clocks[(agreeing - 1) / 2])), now);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ import skycube.hub.history.LogProgressStore;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.ViewMeters;
+import skycube.wire.ClusterLayout;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
@@ -41,6 +43,9 @@ public final class SiteReceiverRegistry {
     /** It also has the sites that only a draft had. An evaluation that is under way may still name them. */
     private final Map<String, SiteReceiver> everKnown = new HashMap<>();
 
+    /** By site, what it has said, or else what this hub's topology file says. Any thread may read it. */
+    private final Map<String, Long> latenessMillis = new ConcurrentHashMap<>();
+
     private final ViewMeters allMeters = new ViewMeters();
     private Fleet fleet;
     private volatile Set<String> voters = Set.of();
@@ -53,6 +58,16 @@ public final class SiteReceiverRegistry {
         time = new ClusterTime(parts.store(), active.values(), start);
         fleet = parts.draft();
         keptFields = new FieldStartTimeStore(parts.store());
+        parts.layout().sites().forEach(site -> latenessMillis.put(site.name(), site.latenessMillis()));
+    }
+
+    /** How long after a slice's end the site seals it at the earliest. Any thread may ask. */
+    public long latenessOf(String site) {
+        return latenessMillis.getOrDefault(site, ClusterLayout.Site.DEFAULT_LATENESS_MILLIS);
+    }
+
+    void onLateness(String site, long millis) {
+        find(site).ifPresent(_ -> latenessMillis.put(site, millis));
     }
 
     /** @param newReceiver makes the receiver of a site that no earlier version had */

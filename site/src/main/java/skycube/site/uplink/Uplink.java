@@ -130,6 +130,7 @@ public final class Uplink implements Endpoint {
     private final ChainSender chains;
     private final RestoredLogCheck restoredLog;
     private final RecordRateReporter recordRate = new RecordRateReporter();
+    private final LatenessReporter lateness = new LatenessReporter();
     private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
@@ -221,6 +222,7 @@ public final class Uplink implements Endpoint {
             regionsKnownThrough = Math.max(regionsKnownThrough, restoredLog.hasHeardAHub() ? confirmed : 0);
         }
         recordRate.poll(parts, hubConnections, catalog, now);
+        lateness.poll(parts.catalog().latenessMillis(), hubConnections, catalog, now);
         chains.renew(leading.getAsLong(), now);
         chains.standBy(false, now);
         sendOrAbandonChain(now);

@@ -201,6 +201,11 @@ public final class SimulatedNode implements CatalogAndVoteLog {
         return state.hubCheckResults().keptFrom();
     }
 
+    @Override
+    public long latenessMillis() {
+        return state.settings().latenessMillis();
+    }
+
     /** The one by which it would parse a body now. */
     public Schema schema() {
         return schema.get();
