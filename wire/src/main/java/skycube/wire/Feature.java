@@ -22,6 +22,9 @@ public enum Feature {
     /** A query may be cut to read another reader's plain sums as totals, whose lower bounds hold while their windows are open. */
     TOTALS_OF_READERS(11),
 
+    /** A hub stores which confirmations of replacements a quorum may lack, so that it withholds their finals after a restart too. */
+    UNSTORED_CONFIRMATIONS(11),
+
     /** The hubs tell the sites which views are watched, by {@link FlowMessage.Watched}, and the sites report all others less. */
     UNWATCHED_VIEWS(10),
     /** A site can be drained: see {@link VoteRequest.Drain} and {@link DrainedTimes}. */

@@ -85,7 +85,7 @@ public final class CatalogWriter {
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
         confirmations =
-                new StoredConfirmations(this, periods -> answers.plans().update(periods, periods, unaskedBefore()));
+                new StoredConfirmations(this, parts.store(), periods -> answers.plans().update(periods, periods, unaskedBefore()));
         catalogStore.listen(change -> answers.plans()
                 .update(change.removed(), confirmations.onChange(change.removed(), change.added()), unaskedBefore()));
     }
@@ -268,8 +268,7 @@ public final class CatalogWriter {
 
     /** The stored catalog's periods, as {@link StoredConfirmations} holds them back. */
     public List<DefinitionPeriod> periodsAtStart() {
-        return confirmations.onChange(
-                List.of(), catalogStore.histories().periods().toList());
+        return confirmations.onStart(catalogStore.histories().periods().toList());
     }
 
     /** See {@link StoredConfirmations}. */

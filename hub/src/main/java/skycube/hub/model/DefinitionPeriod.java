@@ -9,7 +9,7 @@ import skycube.wire.QueryDefinition;
  * One definition of a query, and which of its windows the query has.
  *
  * @param until the windows that start at this time or later have a later definition
- * @param contestedFrom those from this time on may yet get one, and must not become final
+ * @param contestedFrom those from this time on may yet get one, and must not become final. See also {@link #withholdsFinals}
  * @param isSettled whether a hub has had all its finals
  */
 public record DefinitionPeriod(
@@ -27,6 +27,15 @@ public record DefinitionPeriod(
 
     public DefinitionPeriod whollyContested() {
         return new DefinitionPeriod(definition, until, from(), isSettled, laterKeeps);
+    }
+
+    public DefinitionPeriod withFinalsWithheld() {
+        return new DefinitionPeriod(definition, until, Long.MIN_VALUE, isSettled, laterKeeps);
+    }
+
+    /** Whether the definition itself may yet be withdrawn, so that it must not show the finals that its plans have for other queries. */
+    public boolean withholdsFinals() {
+        return contestedFrom == Long.MIN_VALUE;
     }
 
     public boolean isReplaced() {

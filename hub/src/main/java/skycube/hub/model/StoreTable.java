@@ -14,6 +14,7 @@ public enum StoreTable {
     NAMED_DELETIONS('d'),
     VETTED_SITES('V'),
     OWN_BUNDLES('&'),
+    UNSTORED_CONFIRMATIONS('?'),
 
     // The totals of windows that are not final, and how far each site has reported.
     WINDOW_INDEX('i'),

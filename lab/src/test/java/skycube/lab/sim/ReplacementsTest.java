@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -170,6 +171,59 @@ class ReplacementsTest {
         hubs.run(60);
 
         assertThat(finalsAt(WEST, 30, 60)).hasSize(6).containsAll(shown).isEqualTo(finalsAt(EAST, 30, 60));
+    }
+
+    /** West makes the twin's finals before it hears of the proposal. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void aConfirmationThatNoQuorumHasShowsNoFinalOfATwin(boolean restarts, boolean losesDisk) {
+        var losses = new LostMessages();
+        hubs = new TwoHubs(losses);
+        hubs.put(EAST, "twin", BYTES);
+        hubs.call(EAST, (hub, now) -> hub.register(named("all", COUNT, 50), now));
+        hubs.runUntil(47);
+        hubs.cutOffOnceItHas(EAST, Stage.PROPOSED);
+        replace(EAST, request(BYTES, 5));
+        hubs.runUntil(80);
+        assertThat(hubs.isFinal(WEST, "twin", 50)).isTrue();
+        Hub west = hubs.hub(WEST);
+        QueryDefinition query = west.definition("all").orElseThrow();
+        losses.lose((from, message) -> from.equals("west") && LostMessages.hasEntries(message) && west.histories().of(query.queryId()).periods().size() > 1);
+        hubs.join("east", "west");
+        hubs.runWhile(() -> historyAt(WEST).periods().size() < 2);
+        if (restarts) {
+            hubs.run(2);
+            hubs.machine(WEST).kill();
+            hubs.machine(WEST).start();
+            hubs.awaitServing(WEST);
+        }
+        List<Answer> stream = hubs.follow(WEST, "all", OptionalLong.of(at(50)));
+        hubs.run(5);
+
+        assertThat(hubs.read(WEST, "all", 50)).isInstanceOf(AnswerReply.NotYet.class);
+        assertThat(stream).noneMatch(Answer::isFinal);
+
+        if (losesDisk) {
+            hubs.restartOn(WEST, new SimulatedHubStore());
+        }
+        losses.lose((_, _) -> false);
+        hubs.reconnect(EAST);
+        hubs.run(60);
+        assertThat(finalsAt(WEST, 50, 55)).hasSize(1).isEqualTo(finalsAt(EAST, 50, 55));
+        assertThat(stream.stream().anyMatch(Answer::isFinal)).isEqualTo(!losesDisk);
+    }
+
+    @Test
+    void aHubThatStartsWithoutAnyOtherNodeStillShowsTheFinalsOfAReplacement() {
+        hubs.runUntil(32);
+        replace(EAST, request(BYTES, 5));
+        hubs.runUntil(60);
+        hubs.cutOff(WEST);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(60);
+
+        assertThat(finalsAt(WEST, 35, 40)).containsExactly("35-40 total");
     }
 
     @Test

@@ -199,18 +199,28 @@ public final class AnswerReader {
         }
         PendingAnswer pending = query.sharedPlan().pendingAnswers().get(window);
         Optional<AnswerReply> known = pending != null ? Optional.empty() : lookUp(query, window, revision, time, now);
-        return known.map(CompletableFuture::completedFuture)
-                .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known.get());
+        }
+        // A final can be copied while the reader waits.
+        return requireNonNull(query.open(window))
+                .read(revision, now)
+                .thenApply(reply -> query.withholdsFinal(window) ? refusalOfWithheldFinal(query) : reply);
+    }
+
+    private static AnswerReply refusalOfWithheldFinal(LiveQueryState query) {
+        return new AnswerReply.NotYet(
+                query.mayBeWithdrawn()
+                        ? "the query has been replaced, and this hub has yet to hear that a quorum of the sites has stored that. Ask again, or ask the other hub"
+                        : "this hub's final of that window is older than the query, and it may have missed a write-off since. It must first hear the other hub, or every site in service");
     }
 
     /** For a window that has not expired and is not pending. It is empty if the window should be opened. */
     private Optional<AnswerReply> lookUp(
             LiveQueryState query, Span window, @Nullable AnswerProvenance after, long time, Now now) {
         query.holdFinal(window);
-        if (query.sharedPlan().withholdsFinal(query.definition(), window, finals)) {
-            return Optional.of(
-                    new AnswerReply.NotYet(
-                            "this hub's final of that window is older than the query, and it may have missed a write-off since. It must first hear the other hub, or every site in service"));
+        if (query.withholdsFinal(window)) {
+            return Optional.of(refusalOfWithheldFinal(query));
         }
         return query.sharedPlan()
                 .finalAnswer(window, finals)

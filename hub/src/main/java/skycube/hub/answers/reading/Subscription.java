@@ -101,7 +101,7 @@ final class Subscription implements QueryFollower {
         if (window.start() < from || !query.has(window) || query.hasRenounced(window)) {
             return;
         }
-        if (isWithheld(window)) {
+        if (query.withholdsFinal(window)) {
             withheldFinals.add(window.start());
             return;
         }
@@ -144,7 +144,7 @@ final class Subscription implements QueryFollower {
         }
         for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
             Span window = replay.window(replay.first());
-            if (isWithheld(window)) {
+            if (query.withholdsFinal(window)) {
                 return false;
             }
             replay = pastEmptyHours(replay.endingAfter(window.end()));
@@ -174,7 +174,7 @@ final class Subscription implements QueryFollower {
     }
 
     private boolean hasReleasedFinal() {
-        return !withheldFinals.isEmpty() && !isWithheld(query.windows().window(withheldFinals.first()));
+        return !withheldFinals.isEmpty() && !query.withholdsFinal(query.windows().window(withheldFinals.first()));
     }
 
     /** Moves {@link #unsettled} past the windows of which the follower needs nothing more, and tells it so. */
@@ -208,10 +208,6 @@ final class Subscription implements QueryFollower {
         }
         return query.hasGivenUp(window)
                 || (window.start() <= joinedAt && finals.has(sharedPlan.plan().fingerprint(), window));
-    }
-
-    private boolean isWithheld(Span window) {
-        return sharedPlan.withholdsFinal(query.definition(), window, finals);
     }
 
     private boolean awaitsReplay(Span window) {

@@ -372,13 +372,31 @@ public final class LiveQueryState {
                 plan,
                 definition.id(),
                 false,
-                sharedPlan.unconfirmedInheritors().contains(definition.id()) ? Math.max(expired, createdAt) : expired,
+                Math.max(expired, finalsWithheldUpTo()),
                 window -> {
                     if (window.end() < createdAt) {
                         finals.hold(plan.fingerprint(), window, heldUntil);
                     }
                 },
                 sharedPlan.writtenOffSites());
+    }
+
+    /** Whether it must not show the window's stored final yet. */
+    public boolean withholdsFinal(Span window) {
+        return window.end() <= finalsWithheldUpTo() && finals.has(sharedPlan.plan().fingerprint(), window);
+    }
+
+    /** See {@link DefinitionPeriod#withholdsFinals}. */
+    public boolean mayBeWithdrawn() {
+        return period.withholdsFinals();
+    }
+
+    /** The end of the last such window. See also {@link SharedPlan#unconfirmedInheritors}. */
+    private long finalsWithheldUpTo() {
+        if (mayBeWithdrawn()) {
+            return Long.MAX_VALUE;
+        }
+        return sharedPlan.unconfirmedInheritors().contains(definition.id()) ? definition.createdAt() : Long.MIN_VALUE;
     }
 
     public long expiredBy() {

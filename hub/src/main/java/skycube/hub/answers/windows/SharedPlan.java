@@ -411,13 +411,6 @@ public final class SharedPlan {
         return unconfirmedInheritors;
     }
 
-    /** Whether that query must not show the window's stored final yet. See {@link #unconfirmedInheritors}. */
-    public boolean withholdsFinal(QueryDefinition query, Span window, FinalAnswerStore finals) {
-        return unconfirmedInheritors.contains(query.id())
-                && window.end() <= query.createdAt()
-                && finals.has(plan.fingerprint(), window);
-    }
-
     public Optional<Answer> finalAnswer(Span window, FinalAnswerStore finals) {
         Optional<Answer> answer = Optional.ofNullable(recentFinals.get(window))
                 .or(() -> Optional.ofNullable(finals.part(plan.fingerprint(), window, 0))
@@ -611,7 +604,7 @@ public final class SharedPlan {
                 .filter(query -> query.has(shown.answer().window()))
                 .toList();
         concerned.stream()
-                .filter(query -> !query.hasRenounced(shown.answer().window()))
+                .filter(query -> !query.hasRenounced(shown.answer().window()) && !query.withholdsFinal(shown.answer().window()))
                 .forEach(query -> query.answerCache().put(shown));
         concerned.forEach(query -> query.publish(shown));
     }
