@@ -115,6 +115,11 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean keepsItsRows() {
+        return limit.isEmpty() && PlanGrowth.staysTrue(having);
+    }
+
+    @Override
     public boolean hasUpperLimit() {
         return PlanGrowth.hasUpperLimit(this);
     }

@@ -140,6 +140,9 @@ public interface Plan {
     /** Whether a row can be there only for want of records, as under {@code HAVING count(*) < 100}. */
     boolean hasUpperLimit();
 
+    /** Whether no further record can take a row away: it has no LIMIT, and HAVING only sets floors on counts and sums. */
+    boolean keepsItsRows();
+
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
 

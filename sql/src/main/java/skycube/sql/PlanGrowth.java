@@ -28,6 +28,24 @@ final class PlanGrowth {
                                 .anyMatch(sort -> isByNumericKey(sort) || USUAL.putsLeastFirst(sort)));
     }
 
+    /** Unlike the lack of an upper limit, this rules out a test of a mean, which one record can undo. */
+    static boolean staysTrue(HavingCondition condition) {
+        return switch (condition) {
+            case HavingCondition.Junction junction -> junction.terms().stream().allMatch(PlanGrowth::staysTrue);
+            case HavingCondition.Compare(Comparison comparison, NumericTerm left, NumericTerm right) ->
+                comparison.holds(1) != comparison.holds(-1)
+                        && neverFalls(comparison.holds(1) ? left : right)
+                        && (comparison.holds(1) ? right : left) instanceof NumericTerm.Constant;
+            case HavingCondition.OnKey _ -> true;
+        };
+    }
+
+    private static boolean neverFalls(NumericTerm term) {
+        return term instanceof AggregateTerm.Count
+                || term instanceof AggregateTerm.ValueCount
+                || term instanceof AggregateTerm.Sum;
+    }
+
     private static boolean isTrueOfAnEmptyFilter(CompiledPlan plan) {
         List<List<Filter>> filters = plan.view().measures().stream()
                 .map(View.Measure::filter)

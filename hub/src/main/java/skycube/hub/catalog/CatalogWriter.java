@@ -84,8 +84,8 @@ public final class CatalogWriter {
         quorum = new CatalogQuorum(links, isSureOfFleet, parts.draft(), parts.random());
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
-        confirmations =
-                new StoredConfirmations(this, parts.store(), periods -> answers.plans().update(periods, periods, unaskedBefore()));
+        confirmations = new StoredConfirmations(
+                this, parts.store(), periods -> answers.plans().update(periods, periods, unaskedBefore()));
         catalogStore.listen(change -> answers.plans()
                 .update(change.removed(), confirmations.onChange(change.removed(), change.added()), unaskedBefore()));
     }

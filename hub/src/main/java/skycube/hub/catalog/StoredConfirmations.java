@@ -1,9 +1,5 @@
 package skycube.hub.catalog;
 
-import skycube.wire.Feature;
-import skycube.hub.model.StoreTable;
-import skycube.hub.model.Store;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 import static skycube.hub.catalog.CatalogWriter.CONFIRM_MILLIS;
 
@@ -13,8 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.hub.model.DefinitionPeriod;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+import skycube.wire.Feature;
 import skycube.wire.QueryDefinition;
 
 /**
@@ -63,7 +63,8 @@ final class StoredConfirmations {
 
     /** Follows a change of the catalog. Returns the added periods, as {@link #onStart} does. */
     List<DefinitionPeriod> onChange(List<DefinitionPeriod> removed, List<DefinitionPeriod> added) {
-        Set<Long> gone = removed.stream().map(period -> period.definition().id()).collect(Collectors.toSet());
+        Set<Long> gone =
+                removed.stream().map(period -> period.definition().id()).collect(Collectors.toSet());
         for (DefinitionPeriod period : added) {
             long id = period.definition().id();
             gone.remove(id);

@@ -271,6 +271,11 @@ public record Answer(
             return new Coverage(site, through, complete, late, gaveUp, dataLoss, silentProducers, keptFrom);
         }
 
+        /** Whether it has left out some groups, even if the answer does not need them. */
+        public boolean withholdsGroups() {
+            return gaveUp.contains(Degradation.SKETCH);
+        }
+
         /** What two lists of other windows cover together, ordered by site. */
         public static List<Coverage> sum(List<Coverage> some, List<Coverage> others) {
             var all = new ArrayList<>(some);

@@ -67,12 +67,16 @@ public final class QueryHistories {
         return found;
     }
 
+    /** The periods of all the queries whose answers that definition reads, directly or through others. */
+    public Stream<DefinitionPeriod> upstreamPeriodsOf(QueryDefinition definition) {
+        return upstreamOf(definition.sources()).stream().flatMap(id -> of(id).periods().stream());
+    }
+
     /** The definitions over the records that this one rests on. That is its own alone, unless it is derived. */
     public List<DefinitionPeriod> rootsOf(QueryDefinition definition) {
         return !definition.isDerived()
                 ? periodOf(definition).stream().toList()
-                : upstreamOf(definition.sources()).stream()
-                        .flatMap(id -> of(id).periods().stream())
+                : upstreamPeriodsOf(definition)
                         .filter(period -> !period.definition().isDerived())
                         .toList();
     }

@@ -520,6 +520,85 @@ class DerivedQueriesTest {
         assertThat(answers).filteredOn(Answer::exact).hasSizeBetween(40, 59);
     }
 
+    /** The second window of {@code recent} begins halfway through the reader's, and counts the records of its first half again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"recent", "relayed"})
+    @Slow
+    void anOpenAnswerIsNotExactBeforeAllTheWindowsThatCountItsRecordsHaveBegun(String source) throws Exception {
+        client(EAST).register(everyFiveSeconds("health", HEALTH), false);
+        client(EAST).register(everyFiveSeconds("recent", SUMS), false);
+        put("relayed", "SELECT sum(n) AS n FROM answers.recent WHERE window_end > now() - INTERVAL 10 SECOND");
+        put(
+                "total",
+                "SELECT sum(n) AS n FROM answers.%s WHERE window_end > now() - INTERVAL 10 SECOND".formatted(source));
+        hubs.runUntil(25);
+        IntStream.range(0, 3).forEach(site -> hubs.producer(site).setQuiet(true));
+        hubs.runUntil(43);
+        Answer early = client(EAST).read("total", at(40), null);
+        hubs.runUntil(48);
+        Answer late = client(EAST).read("total", at(40), null);
+
+        assertThat(late.exact()).isTrue();
+        assertThat(early.exact()).isFalse();
+        assertThat(boundsOf(early).low().longValue())
+                .isBetween(1L, boundsOf(late).low().longValue() - 1);
+        assertThat(boundsOf(early).high()).isNull();
+    }
+
+    /** The top row of an open window can lose its place, so only the final windows of that source give a lower bound. */
+    @ParameterizedTest
+    @CsvSource({"HAVING count(*) >= 2, true", "ORDER BY hits DESC LIMIT 2, false"})
+    @Slow
+    void aSumKeepsTheLowerBoundOfAllRowsThatNoRecordCanTakeAway(String clause, boolean keepsRows) throws Exception {
+        client(EAST).register(everyFiveSeconds("health", HEALTH + " " + clause), false);
+        put("total", TOTAL);
+        hubs.runUntil(40);
+        Number ofFinals = boundsOf(client(EAST).read("total", at(20), null)).low();
+        long highest = ofFinals.longValue();
+        int inexact = 0;
+        for (int step = 0; step < 100; step++) {
+            hubs.world().timeline().runFor(330);
+            Answer answer = client(EAST).read("total", (hubs.world().timeline().now() - 100) / 10_000 * 10_000, null);
+            assertThat(boundsOf(answer).low()).isNotNull();
+            assertThat(boundsOf(answer).low().longValue()).isGreaterThanOrEqualTo(highest);
+            highest = keepsRows ? boundsOf(answer).low().longValue() : highest;
+            inexact += answer.exact() ? 0 : 1;
+        }
+        assertThat(inexact).isPositive();
+    }
+
+    /** West hears of the edit when the old definition has all its finals, and the new one has none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Slow
+    void aStreamAndARuleGetEveryFinalAlthoughTheirHubHearsLateOfAnEditOfTheSource(boolean isStream) throws Exception {
+        client(EAST).register(everyFiveSeconds("health", HEALTH), false);
+        client(EAST).register(everyFiveSeconds("sums", SUMS), false);
+        var followed = new ArrayList<List<Answer>>();
+        for (int second = 20; second < 25; second++) {
+            hubs.runUntil(second);
+            followed.add(client(WEST).follow("sums", isStream));
+        }
+        hubs.cutOff(WEST);
+        hubs.runUntil(27);
+        client(EAST).register(everyFiveSeconds("health", HEALTH.replace("500", "400")), true);
+        hubs.runUntil(35);
+        hubs.separate("s1", "east");
+        hubs.runUntil(50);
+        hubs.join("west", "east", "s0", "s2");
+        hubs.runUntil(65);
+        hubs.join("s1", "east", "west");
+        hubs.runUntil(120);
+
+        assertThat(followed)
+                .allSatisfy(answers -> assertThat(answers.stream()
+                                .filter(Answer::isFinal)
+                                .map(answer -> answer.window().start()))
+                        .containsAll(IntStream.range(5, 20)
+                                .mapToObj(window -> at(5 * window))
+                                .toList()));
+    }
+
     @Test
     @Slow
     void aRuleGetsExactRowsFromWindowsAtDifferentPositionsAndAStreamGetsBounds() throws Exception {

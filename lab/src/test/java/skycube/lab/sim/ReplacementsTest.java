@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.COUNT;
@@ -17,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
 import skycube.hub.Hub;
@@ -188,7 +188,9 @@ class ReplacementsTest {
         assertThat(hubs.isFinal(WEST, "twin", 50)).isTrue();
         Hub west = hubs.hub(WEST);
         QueryDefinition query = west.definition("all").orElseThrow();
-        losses.lose((from, message) -> from.equals("west") && LostMessages.hasEntries(message) && west.histories().of(query.queryId()).periods().size() > 1);
+        losses.lose((from, message) -> from.equals("west")
+                && LostMessages.hasEntries(message)
+                && west.histories().of(query.queryId()).periods().size() > 1);
         hubs.join("east", "west");
         hubs.runWhile(() -> historyAt(WEST).periods().size() < 2);
         if (restarts) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,6 +261,53 @@ class SharedQueriesTest {
         assertThat(after.sites()).hasSize(1).isEqualTo(before.sites());
         assertThat(after.exact()).isEqualTo(before.exact());
         assertThat(valuesOf(after)).isNotEmpty().isEqualTo(valuesOf(before));
+    }
+
+    /** Both hubs are exact as a whole, since HAVING needs none of the groups that s1 withholds. Only east then gets those. */
+    @Test
+    void aReaderOfOneSiteIsNotGivenAnInexactAnswerAfterAnExactOneAtTheOtherHub() throws Exception {
+        String ownSite = "site = 's1'";
+        client(EAST)
+                .register(
+                        new QueryRequest(
+                                "all",
+                                "SELECT domain, count(*) AS n FROM requests GROUP BY 1",
+                                20_000,
+                                20_000,
+                                5_000,
+                                false,
+                                OptionalLong.of(at(0)),
+                                "test"),
+                        false);
+        put("SELECT site, domain, count(*) AS n FROM requests GROUP BY 1, 2 HAVING count(*) >= 100000", true);
+        hubs.keepWatched(WEST, "q");
+        hubs.runUntil(19);
+        hubs.separate("s2", "east", "west");
+        hubs.world().network().setRate("s1", "east", 4_000);
+        hubs.world().network().setRate("s1", "west", 4_000);
+        hubs.producer(1).setFlood(400);
+        hubs.runUntil(38);
+        hubs.producer(1).setFlood(0);
+        hubs.runWhile(() -> hubs.answer(WEST, "q", 20).sites().stream()
+                .noneMatch(site -> site.site().equals("s1") && site.complete()));
+        hubs.cut(WEST, "east", "s1");
+        hubs.world().network().setRate("s1", "east", 4_000_000);
+        hubs.run(60);
+        Answer seen = read(EAST, ownSite, at(20));
+        assertThat(seen.exact()).isTrue();
+        assertThat(client(WEST).read("q", at(20), null).exact()).isTrue();
+        assertThat(read(WEST, ownSite, at(20)).exact()).isFalse();
+        Callable<Answer> next =
+                () -> reader(WEST, ownSite).answer(it -> it.definition("q").orElseThrow(), at(20), seen.revision());
+
+        assertThatThrownBy(next::call)
+                .isInstanceOfSatisfying(
+                        UnansweredException.class,
+                        e -> assertThat(e.reason()).isEqualTo(UnansweredException.Reason.NOT_YET));
+        hubs.join("west", "east", "s1");
+        hubs.world().network().setRate("s1", "west", 4_000_000);
+        hubs.run(60);
+        assertThat(next.call().exact()).isTrue();
     }
 
     private void requireOwnRows(int hub) throws Exception {

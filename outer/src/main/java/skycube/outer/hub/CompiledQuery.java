@@ -78,11 +78,11 @@ public record CompiledQuery(
         return AnswersLayout.asSource(cut, plans, derived);
     }
 
-    /** Whether every group of what it reads is a row, as far as that is known. */
-    boolean listsAllGroups() {
+    /** Whether a row stays while those that it reads stay and their totals grow, as far as that is known. */
+    boolean keepsItsRows() {
         return derived.map(own -> !own.totals().isEmpty())
                 .orElseGet(() -> plans.size() == 1
-                        && plans.getFirst().listsAll()
+                        && plans.getFirst().keepsItsRows()
                         && (!cut.hasOuter() || cut.membership().followsPart()));
     }
 

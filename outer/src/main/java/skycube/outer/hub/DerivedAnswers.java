@@ -97,11 +97,11 @@ final class DerivedAnswers {
 
     /** @throws UnansweredException if there is none */
     Answer answer(QueryDefinition query, long start, @Nullable DerivedRevision after) throws InterruptedException {
-        return answer(query, start, after, false, () -> false);
+        return outcome(query, start, after, false, () -> false).answer().orElseThrow();
     }
 
-    /** The same for a follower, which may be a rule, and may leave meanwhile. */
-    Answer answer(
+    /** The same for a follower, which may be a rule, and may leave meanwhile. The outcome always has an answer. */
+    Outcome outcome(
             QueryDefinition query,
             long start,
             @Nullable DerivedRevision after,
@@ -120,9 +120,7 @@ final class DerivedAnswers {
                                 isForRule ? Positions.AS_READ : Positions.ONE,
                                 false,
                                 false,
-                                ScanLimit.untimed(query.owner(), isForRule, isAbandoned)))
-                .answer()
-                .orElseThrow();
+                                ScanLimit.untimed(query.owner(), isForRule, isAbandoned)));
     }
 
     /** A rule's answer for a window that its definition does not have. It is never final. */
@@ -272,7 +270,8 @@ final class DerivedAnswers {
             boolean isFinal,
             SourceReader.HubState state,
             @Nullable DerivedRevision after,
-            Positions positions) {
+            Positions positions)
+            throws InterruptedException {
         WindowsSummary all = read.all();
         WindowCoverageSum coverage = all.coverage();
         if (all.hasExpired() && all.isEmpty()) {
@@ -282,7 +281,9 @@ final class DerivedAnswers {
                 .collect(Collectors.toMap(Coverage::site, Coverage::silentProducers));
         Map<String, Long> ahead =
                 positions == Positions.ONE && !isReady ? sources.sitesWithRecordsAhead(read, state) : Map.of();
-        if (!ahead.isEmpty()) {
+        boolean hasUnread =
+                !ahead.isEmpty() || (positions == Positions.ONE && !isReady && sources.needsUnbegunReader(read, state));
+        if (hasUnread) {
             tables.addUnreadWindows();
         }
         boolean isLoose = positions == Positions.ONE
@@ -325,7 +326,7 @@ final class DerivedAnswers {
                 window,
                 revision.text(),
                 isFinal,
-                coverage.isExact() && !isLoose && ahead.isEmpty(),
+                coverage.isExact() && !isLoose && !hasUnread,
                 sites,
                 coverage.missing(),
                 coverage.writtenOff(),

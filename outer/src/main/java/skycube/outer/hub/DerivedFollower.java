@@ -2,6 +2,7 @@ package skycube.outer.hub;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +47,9 @@ final class DerivedFollower {
     private static final class Window {
         boolean isDue = true;
         boolean wasEnded;
+        /** Whether its last read found that it can never be final at this hub. */
+        boolean isLost;
+
         long readAt = Long.MIN_VALUE;
         String sent = "";
     }
@@ -70,6 +74,7 @@ final class DerivedFollower {
 
     private Supplier<QueryHistories> histories = () -> QueryHistories.EMPTY;
     private List<DefinitionPeriod> periods = List.of();
+    private List<DefinitionPeriod> upstream = List.of();
     private SourceChanges.Roots roots = new SourceChanges.Roots(List.of());
     private long clockOffset;
     private long hubAskedAt;
@@ -127,6 +132,11 @@ final class DerivedFollower {
 
     private long readHub(Hub it, Now now) {
         roots = changes.follow(it, query, query.windows().slide());
+        List<DefinitionPeriod> present = it.histories().upstreamPeriodsOf(query).toList();
+        if (!present.equals(upstream)) {
+            upstream = present;
+            unsettled.values().forEach(window -> window.isDue = true);
+        }
         hubAskedAt = hub.wallMillis();
         clockOffset = it.time(now) - hubAskedAt;
         return it.time(now);
@@ -153,7 +163,9 @@ final class DerivedFollower {
             return false;
         }
         noticeReplacement();
-        if (Math.abs(hub.wallMillis() - hubAskedAt) >= HUB_ASKED_MILLIS || !roots.wereFollowedAt(changes.version())) {
+        if (Math.abs(hub.wallMillis() - hubAskedAt) >= HUB_ASKED_MILLIS
+                || !roots.wereFollowedAt(changes.version())
+                || !histories.get().upstreamPeriodsOf(query).toList().equals(upstream)) {
             hub.ask(this::readHub);
         }
         long unsettledEnd = Math.min(roots.unsettledEnd(), period.contestedFrom());
@@ -185,11 +197,11 @@ final class DerivedFollower {
         for (long start : List.copyOf(unsettled.tailMap(firstLiveStart(), true).keySet())) {
             revise(start);
         }
-        // A window that has read an expired one never becomes final.
-        unsettled
-                .headMap(unsettledEnd - coming.length(), false)
-                .values()
-                .removeIf(window -> window.wasEnded && !window.isDue);
+        // No change will come for these. So each is read until it is final, or says that it has read an expired window.
+        Collection<Window> overdue =
+                unsettled.headMap(unsettledEnd - coming.length(), false).values();
+        overdue.removeIf(window -> window.wasEnded && !window.isDue && window.isLost);
+        overdue.forEach(window -> window.isDue |= window.wasEnded);
         reportSettled();
         return !unsettled.isEmpty() || overflowFrom < overflowTo || coming.first() < period.until();
     }
@@ -255,12 +267,14 @@ final class DerivedFollower {
         window.readAt = time;
         boolean hasEndedAtHub = hasEnded && (window.wasEnded || start + coming.length() <= hub.ask(Hub::endedBy));
         try {
-            Answer answer = answers.answer(
+            DerivedAnswers.Outcome outcome = answers.outcome(
                     query,
                     start,
                     after != null && after.start() == start ? after : null,
                     !follower.needsEveryPosition(),
                     () -> !follower.isOpen());
+            Answer answer = outcome.answer().orElseThrow();
+            window.isLost = outcome.loss().isPresent();
             window.isDue = DerivedRevision.of(answer)
                     .filter(DerivedRevision::awaitsClaim)
                     .isPresent();

@@ -6,10 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -119,7 +119,7 @@ public final class SharedAnswerFilter {
     }
 
     private static boolean withholdsNothing(List<Answer.Coverage> sites) {
-        return sites.stream().noneMatch(site -> site.degradedBy().contains(Answer.Degradation.SKETCH));
+        return sites.stream().noneMatch(Answer.Coverage::withholdsGroups);
     }
 
     public Answer apply(Answer whole) {
@@ -207,15 +207,25 @@ public final class SharedAnswerFilter {
     }
 
     private static String revisionOf(String whole, Predicate<String> isSeen) {
-        return Stream.of(whole.split(Pattern.quote(OuterSqlRunner.BETWEEN_REVISIONS), -1))
-                .map(AnswerProvenance::parse)
-                .map(part -> {
-                    var sites = new TreeMap<>(part.sites());
-                    sites.keySet().removeIf(isSeen.negate());
-                    return new AnswerProvenance(part.start(), part.isFinal(), sites)
-                            .inBundle(part.bundle())
-                            .text();
-                })
+        return withEachPart(
+                whole, part -> AnswerProvenance.parse(part).ofSites(isSeen).text());
+    }
+
+    /** The reader's {@code after}, in the form in which the hub judges by what that reader will see. */
+    @Nullable
+    String forHub(@Nullable String after) {
+        return after == null || !condition.testsLocation() || DerivedRevision.isOne(after)
+                ? after
+                : withEachPart(
+                        after,
+                        part -> part.startsWith(AnswerProvenance.HIDES_SITES)
+                                ? part
+                                : AnswerProvenance.HIDES_SITES + part);
+    }
+
+    private static String withEachPart(String revision, UnaryOperator<String> change) {
+        return Stream.of(revision.split(Pattern.quote(OuterSqlRunner.BETWEEN_REVISIONS), -1))
+                .map(change)
                 .collect(Collectors.joining(OuterSqlRunner.BETWEEN_REVISIONS));
     }
 

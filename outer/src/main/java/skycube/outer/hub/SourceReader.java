@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -199,9 +200,43 @@ final class SourceReader {
         return positions;
     }
 
+    /** Whether the reader needs a window of a derived source that has not begun, and so has no answer, but counts windows that have. */
+    boolean needsUnbegunReader(Summaries read, HubState state) throws InterruptedException {
+        for (var needed : read.neededUntil().entrySet()) {
+            QueryDefinition source = needed.getKey();
+            List<DefinitionPeriod> chain = Stream.concat(
+                            state.histories().periodOf(source).stream(),
+                            state.histories().upstreamPeriodsOf(source))
+                    .toList();
+            for (DefinitionPeriod period : chain) {
+                if (looksBackBeforeItBegins(period, needed.getValue(), state)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whether some window of that period which has not begun, and ends by that time, may read one that has begun. */
+    private boolean looksBackBeforeItBegins(DefinitionPeriod period, long end, HubState state)
+            throws InterruptedException {
+        WindowSeries unbegun = period.definition().windows().startingFrom(state.time() + 1);
+        Span next = unbegun.window(unbegun.first());
+        if (!period.definition().isDerived() || !period.has(next) || next.end() > end) {
+            return false;
+        }
+        return readsAfter(standing.compile(period.definition()).derived().orElseThrow(), next).entrySet().stream()
+                .anyMatch(source -> state.histories().of(source.getKey()).periods().stream()
+                        .anyMatch(read -> {
+                            WindowSeries windows = read.definition().windows().endingAfter(source.getValue());
+                            Span oldest = windows.window(windows.first());
+                            return read.has(oldest) && oldest.start() <= state.time() && oldest.end() <= end;
+                        }));
+    }
+
     /** Whether more records can neither end a row of that definition, nor lower one of its totals. */
     private boolean onlyGrows(QueryDefinition definition, QueryHistories histories) {
-        return standing.compile(definition).listsAllGroups()
+        return standing.compile(definition).keepsItsRows()
                 && definition.sources().stream()
                         .flatMap(source -> histories.of(source).periods().stream())
                         .allMatch(period -> onlyGrows(period.definition(), histories));
@@ -242,6 +277,8 @@ final class SourceReader {
         private final WindowSeries windows;
         private final List<Integer> places;
         private final boolean isOnePerGroup;
+        private final boolean onlyGrows;
+        private final SourceChanges.Roots roots;
 
         DefinitionRead(
                 DerivedCut.Source source, int number, DefinitionPeriod period, HubState state, SourceTables tables) {
@@ -251,6 +288,8 @@ final class SourceReader {
             this.state = state;
             this.tables = tables;
             windows = period.definition().windows();
+            onlyGrows = onlyGrows(period.definition(), state.histories());
+            roots = requireNonNull(state.roots().get(period.definition().id()));
             CompiledQuery query = standing.compile(period.definition());
             List<SourceColumn> own = query.asSource();
             places = source.columns().stream()
@@ -305,6 +344,15 @@ final class SourceReader {
         }
 
         private WindowsSummary add(long first, long last) throws InterruptedException {
+            if (onlyGrows) {
+                return addStretch(first, last);
+            }
+            // Such a stretch loses its lower bounds if one window is behind, so the final ones stay apart.
+            long unsettled = Math.ceilDiv(roots.unsettledEnd(), windows.slide());
+            return addStretch(first, Math.min(last, unsettled - 1)).plus(addStretch(Math.max(first, unsettled), last));
+        }
+
+        private WindowsSummary addStretch(long first, long last) throws InterruptedException {
             if (first > last) {
                 return WindowsSummary.NO_WINDOWS;
             }
@@ -314,8 +362,7 @@ final class SourceReader {
             WindowsSummary summary = isMerged ? addMerged(window, first, last) : addEachWindow(window, last);
             LongList starts = LongArrayList.toList(LongStream.rangeClosed(first, isMerged ? first : last)
                     .map(end -> end * windows.slide() - windows.length()));
-            tables.endStretch(new SourceTables.Stretch(
-                    number, starts, windows.length(), summary, onlyGrows(period.definition(), state.histories())));
+            tables.endStretch(new SourceTables.Stretch(number, starts, windows.length(), summary, onlyGrows));
             return summary;
         }
 
@@ -334,7 +381,7 @@ final class SourceReader {
                     period,
                     source.read().stream().map(places::get).toList(),
                     source.read().stream().map(source.merges()::get).toList(),
-                    requireNonNull(state.roots().get(period.definition().id())));
+                    roots);
             MergedWindowsCache.Run run = merged.get(subject, first, last, state);
             tables.addMergedRows(
                     number,

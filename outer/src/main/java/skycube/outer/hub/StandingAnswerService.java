@@ -336,7 +336,7 @@ public final class StandingAnswerService {
             @Nullable String after,
             Supplier<Optional<SharedAnswerFilter>> reader)
             throws InterruptedException {
-        PartAnswers parts = readParts(query, start, after);
+        PartAnswers parts = readParts(query, start, after, reader);
         if (parts.query().isDerived()) {
             return new WholeAnswer(derived.answer(parts.query(), start, parts.derivedRevision()), false);
         }
@@ -347,10 +347,22 @@ public final class StandingAnswerService {
         return whole;
     }
 
-    private PartAnswers readParts(Function<Hub, QueryDefinition> query, long start, @Nullable String after)
+    private PartAnswers readParts(
+            Function<Hub, QueryDefinition> query,
+            long start,
+            @Nullable String after,
+            Supplier<Optional<SharedAnswerFilter>> reader)
             throws InterruptedException {
         for (int tries = 1; ; tries++) {
-            PartAnswers read = hub.await(0, (it, now) -> PartAnswers.read(it, query.apply(it), start, after, now));
+            PartAnswers read = hub.await(0, (it, now) -> {
+                QueryDefinition definition = query.apply(it);
+                return PartAnswers.read(
+                        it,
+                        definition,
+                        start,
+                        reader.get().map(own -> own.forHub(after)).orElse(after),
+                        now);
+            });
             List<Answer> parts = read.answers();
             if (parts.size() <= 1
                     || tries == TRIES_FOR_ONE_POSITION
@@ -402,7 +414,8 @@ public final class StandingAnswerService {
             Optional<SharedAnswerFilter> reader,
             Now requestedAt) {
         Now now = it.latest(requestedAt); // A stream can outlive a definition.
-        String seen = PartAnswers.fitted(it, query, after);
+        String seen = PartAnswers.fitted(
+                it, query, reader.map(own -> own.forHub(after)).orElse(after));
         if (query.isDerived()) {
             return derived.follow(it, query, start, seen, one, now);
         }

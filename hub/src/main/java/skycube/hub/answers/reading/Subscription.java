@@ -174,7 +174,8 @@ final class Subscription implements QueryFollower {
     }
 
     private boolean hasReleasedFinal() {
-        return !withheldFinals.isEmpty() && !query.withholdsFinal(query.windows().window(withheldFinals.first()));
+        return !withheldFinals.isEmpty()
+                && !query.withholdsFinal(query.windows().window(withheldFinals.first()));
     }
 
     /** Moves {@link #unsettled} past the windows of which the follower needs nothing more, and tells it so. */

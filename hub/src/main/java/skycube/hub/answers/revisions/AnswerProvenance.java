@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -22,8 +23,13 @@ import skycube.hub.ledger.SourceFrames;
  *
  * @param sites in the order of their names; empty for a final answer, which only the final answer can follow
  * @param bundle 0 if the sites' frames were read under the query's own view. The same frames can tell more under one view than under another
+ * @param hidesSites whether its reader sees only the sites that it names, and judges an answer by those alone. It is not written
  */
-public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites, long bundle) {
+public record AnswerProvenance(
+        long start, boolean isFinal, SiteProvenanceTable sites, long bundle, boolean hidesSites) {
+    /** A hub puts this before the revision of a reader from whom it {@linkplain #hidesSites hides sites}. It is never shown. */
+    public static final String HIDES_SITES = "!";
+
     /** It has a later history than any log of the site, and none of its records. */
     private static final Knowledge WRITTEN_OFF = new Knowledge(Long.MAX_VALUE, 0, -1, List.of(), 0);
 
@@ -47,8 +53,19 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
         this(start, isFinal, SiteProvenanceTable.copyOf(sites), 0);
     }
 
+    public AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable sites, long bundle) {
+        this(start, isFinal, sites, bundle, false);
+    }
+
     public AnswerProvenance inBundle(long digest) {
         return new AnswerProvenance(start, isFinal, sites, digest);
+    }
+
+    /** That of the sites which pass the test. */
+    public AnswerProvenance ofSites(Predicate<String> test) {
+        var some = new TreeMap<>(sites);
+        some.keySet().removeIf(test.negate());
+        return new AnswerProvenance(start, isFinal, some).inBundle(bundle);
     }
 
     public static AnswerProvenance of(
@@ -74,6 +91,12 @@ public record AnswerProvenance(long start, boolean isFinal, SiteProvenanceTable 
 
     /** @throws IllegalArgumentException if the text is no revision */
     public static AnswerProvenance parse(String text) {
+        boolean hidesSites = text.startsWith(HIDES_SITES);
+        AnswerProvenance read = decode(hidesSites ? text.substring(HIDES_SITES.length()) : text);
+        return new AnswerProvenance(read.start, read.isFinal, read.sites, read.bundle, hidesSites);
+    }
+
+    private static AnswerProvenance decode(String text) {
         try {
             if (text.startsWith(CompactProvenanceCodec.MARK)) {
                 return CompactProvenanceCodec.unpack(

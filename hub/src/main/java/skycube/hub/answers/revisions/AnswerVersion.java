@@ -63,7 +63,22 @@ public record AnswerVersion(
 
     public boolean follows(@Nullable AnswerProvenance after) {
         return after == null
-                || (answer.isFinal() ? covers(after) : revision.follows(owedOf(after), answer.exact(), rowsExact));
+                || (answer.isFinal()
+                        ? covers(after)
+                        : revisionFor(after).follows(owedOf(after), isExactFor(after), rowsExact || answer.exact()));
+    }
+
+    /** As much of its revision as the reader of that one goes by. */
+    public AnswerProvenance revisionFor(AnswerProvenance after) {
+        return after.hidesSites() ? revision.ofSites(after.sites()::containsKey) : revision;
+    }
+
+    /** A reader who sees only some sites is not told that the whole answer is exact in spite of what they withhold. */
+    private boolean isExactFor(AnswerProvenance after) {
+        return after.hidesSites()
+                ? answer.sites().stream()
+                        .noneMatch(site -> after.sites().containsKey(site.site()) && site.withholdsGroups())
+                : answer.exact();
     }
 
     /** The reply to a reader of this final answer who has seen that revision. */

@@ -383,7 +383,8 @@ public final class LiveQueryState {
 
     /** Whether it must not show the window's stored final yet. */
     public boolean withholdsFinal(Span window) {
-        return window.end() <= finalsWithheldUpTo() && finals.has(sharedPlan.plan().fingerprint(), window);
+        return window.end() <= finalsWithheldUpTo()
+                && finals.has(sharedPlan.plan().fingerprint(), window);
     }
 
     /** See {@link DefinitionPeriod#withholdsFinals}. */

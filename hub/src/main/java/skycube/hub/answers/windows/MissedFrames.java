@@ -22,7 +22,7 @@ public final class MissedFrames {
         if (!shown.follows(after)) {
             AnswerProvenance owed = shown.owedOf(after);
             if (shown.revision().covers(owed)) {
-                shown.revision().lacking(owed).forEach(bySite::putIfAbsent);
+                shown.revisionFor(after).lacking(owed).forEach(bySite::putIfAbsent);
                 awaitedAt = now.elapsed();
             }
         }

@@ -36,7 +36,6 @@ import skycube.wire.Feature;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FreshnessBudget;
-import skycube.wire.QueryDefinition;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
 public final class SharedPlan {
@@ -604,7 +603,8 @@ public final class SharedPlan {
                 .filter(query -> query.has(shown.answer().window()))
                 .toList();
         concerned.stream()
-                .filter(query -> !query.hasRenounced(shown.answer().window()) && !query.withholdsFinal(shown.answer().window()))
+                .filter(query -> !query.hasRenounced(shown.answer().window())
+                        && !query.withholdsFinal(shown.answer().window()))
                 .forEach(query -> query.answerCache().put(shown));
         concerned.forEach(query -> query.publish(shown));
     }
