@@ -155,6 +155,11 @@ record CompiledPlan(
     }
 
     @Override
+    public ValueTrend trendOf(int output) {
+        return select.get(output).value() instanceof TypedNumber number ? PlanGrowth.trendOf(number.term()) : ValueTrend.UNKNOWN;
+    }
+
+    @Override
     public Plan rolledUp(Schema schema, int limit) {
         List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
         var outputs = new LinkedHashMap<String, OutputColumn>();

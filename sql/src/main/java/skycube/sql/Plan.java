@@ -154,6 +154,8 @@ public interface Plan {
     /** Whether that output is a count or a sum, which is never negative and never falls. */
     boolean isTotal(int output);
 
+    ValueTrend trendOf(int output);
+
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();
 

@@ -40,6 +40,16 @@ final class PlanGrowth {
         };
     }
 
+    static ValueTrend trendOf(NumericTerm term) {
+        return switch (term) {
+            case AggregateTerm.Extreme extreme when !extreme.isTime() ->
+                extreme.fold() == Fold.MIN ? ValueTrend.MINIMUM : ValueTrend.MAXIMUM;
+            case AggregateTerm.Percentile _, ContinuousPercentile _, Average _ ->
+                USUAL.of(term).isSteady() ? ValueTrend.TYPICAL : ValueTrend.UNKNOWN;
+            default -> ValueTrend.UNKNOWN;
+        };
+    }
+
     private static boolean neverFalls(NumericTerm term) {
         return term instanceof AggregateTerm.Count
                 || term instanceof AggregateTerm.ValueCount

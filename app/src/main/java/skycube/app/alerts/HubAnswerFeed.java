@@ -187,11 +187,12 @@ public record HubAnswerFeed(
     @Override
     public boolean readsLaterUpperLimit(QueryDefinition query) {
         QueryHistories histories = hub.histories();
-        return histories.upstreamOf(query.sources()).stream()
-                .flatMap(source -> histories.of(source).periods().stream())
+        return histories.upstreamPeriodsOf(query)
                 .filter(period -> !period.isSettled())
                 .map(DefinitionPeriod::definition)
-                .anyMatch(source -> source.createdAt() > query.createdAt() && hasUpperLimit.test(source));
+                .filter(source -> source.createdAt() > query.createdAt())
+                .anyMatch(source -> hasUpperLimit.test(source)
+                        || CompiledQuery.of(hub.schema(), query).expectsOtherTrendOf(CompiledQuery.of(hub.schema(), source)));
     }
 
     @Override

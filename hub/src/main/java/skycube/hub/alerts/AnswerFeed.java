@@ -96,7 +96,7 @@ public interface AnswerFeed {
      */
     boolean follow(String name, OptionalLong from, AnswerFollower follower, Now now);
 
-    /** Whether a query whose answers that one reads has gained an upper limit by an edit since it was cut. Any thread may ask. */
+    /** Whether a query whose answers that one reads has been edited since it was cut, so that it has an upper limit or a value moves otherwise. Any thread may ask. */
     boolean readsLaterUpperLimit(QueryDefinition query);
 
     /** Answers a window that the definition does not have, as a one-time question would. It does not wait for missing sites. */

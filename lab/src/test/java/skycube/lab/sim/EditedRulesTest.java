@@ -122,6 +122,22 @@ class EditedRulesTest {
     }
 
     @Test
+    void aRuleOnAMaximumWaitsForCompleteWindowsOnceItsSourceHasAMinimumInThatPlace() throws InterruptedException {
+        var trial = new RuleTrial(second -> List.of(new Requests("shop", second >= 60 && second % 20 < 12 ? 500 : 200, 1, 20)));
+        String extreme = "SELECT domain, %s(status) AS x FROM requests GROUP BY 1";
+        trial.putAt(20, query("edited", extreme.formatted("max"), 20, 20));
+        trial.putAt(21, query("kept", extreme.formatted("max"), 20, 20));
+        String high = "SELECT domain FROM answers.%s WHERE window_end = now() GROUP BY 1 HAVING max(x) >= 500";
+        trial.putAt(25, rule("of_edited", high.formatted("edited"), 20, 20, 0));
+        trial.putAt(26, rule("of_kept", high.formatted("kept"), 20, 20, 0));
+        trial.putAt(45, query("edited", extreme.formatted("min"), 20, 20));
+        trial.hubs().runUntil(120);
+
+        assertThat(trial.pagesOf("of_kept")).first().matches(second -> second < 75);
+        assertThat(trial.pagesOf("of_edited")).isEmpty();
+    }
+
+    @Test
     void oldAndNewWindowsThatEndSideBySideDoNotEndEachOthersPage() throws InterruptedException {
         var trial = new RuleTrial(_ -> List.of(new Requests("shop", 200, 1, 10)));
         String few = "SELECT domain, count(*) AS n FROM requests GROUP BY 1 HAVING n < %d";

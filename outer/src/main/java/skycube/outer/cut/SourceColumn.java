@@ -1,13 +1,16 @@
 package skycube.outer.cut;
 
+import skycube.sql.ValueTrend;
+import java.util.Objects;
 import java.util.List;
 
 /**
  * A column of {@code answers.NAME}. Standing queries over answers store it as JSON, so the names here are a stored format.
  *
  * @param valuePlace the place of the column that has its value in a final. That is its own place, unless it is an end of some bounds
+ * @param trend it is known only for some of those with the role {@code VALUE}
  */
-public record SourceColumn(String name, String type, Role role, int valuePlace) {
+public record SourceColumn(String name, String type, Role role, int valuePlace, ValueTrend trend) {
     /** Each of these types can hold the values of those before it. */
     public static final List<String> NUMBERS = List.of("BIGINT", "HUGEINT", "DOUBLE");
 
@@ -23,6 +26,11 @@ public record SourceColumn(String name, String type, Role role, int valuePlace) 
         VALUE,
         LOW,
         HIGH
+    }
+
+    /** Release 0.4.0 stored no {@code trend}. */
+    public SourceColumn {
+        trend = Objects.requireNonNullElse(trend, ValueTrend.UNKNOWN);
     }
 
     /** What the SQL of a {@link DerivedCut} calls the column at that place. */

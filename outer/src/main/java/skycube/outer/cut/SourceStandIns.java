@@ -1,5 +1,6 @@
 package skycube.outer.cut;
 
+import skycube.sql.ValueTrend;
 import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
@@ -141,16 +142,25 @@ final class SourceStandIns {
                 .toList();
         String table = RECORDS + reads.size();
         session.declare(Normalizer.RECORDS, table, fields);
-        // Nothing is known of how first() grows.
         String items = itemsOf(
                 columns,
                 place -> (switch (columns.get(place).role()) {
                             case TOTAL -> "CAST(sum(r.%s) AS %s)";
-                            case VALUE -> "first(r.%s)";
+                            case VALUE -> aggregateLike(columns.get(place).trend());
                             default -> "r.%s";
                         })
                         .formatted(fields.get(place).name(), fields.get(place).type()));
         return syntax.parse("SELECT " + items + " FROM " + Normalizer.RECORDS + "." + table + " r GROUP BY ALL");
+    }
+
+    /** Nothing is known of how first() grows. */
+    private static String aggregateLike(ValueTrend trend) {
+        return switch (trend) {
+            case MAXIMUM -> "max(r.%s)";
+            case MINIMUM -> "min(r.%s)";
+            case TYPICAL -> "CAST(avg(r.%s) AS %s)";
+            case UNKNOWN -> "first(r.%s)";
+        };
     }
 
     private static String itemsOf(List<SourceColumn> columns, IntFunction<String> value) {

@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import skycube.sql.ValueTrend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,7 +93,7 @@ final class AnswersLayout {
                                     ? Role.TOTAL
                                     : roleOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans);
             described.add(new SourceColumn(
-                    column.name(), column.type(), role, ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place)));
+                    column.name(), column.type(), role, ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place), role == Role.VALUE ? trendOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans) : ValueTrend.UNKNOWN));
         }
         return described;
     }
@@ -103,6 +104,12 @@ final class AnswersLayout {
             case OF_PART -> plans.get(cut.membership().part()).isTotal(output.partColumn()) ? Role.TOTAL : Role.VALUE;
             case NONE -> Role.VALUE;
         };
+    }
+
+    private static ValueTrend trendOf(CutQuery.Output output, CutQuery cut, List<Plan> plans) {
+        return output.bounds() == CutQuery.Bounds.OF_PART && Constant.isNumberType(output.type())
+                ? plans.get(cut.membership().part()).trendOf(output.partColumn())
+                : ValueTrend.UNKNOWN;
     }
 
     /** A row without keys or values, which has that answer's window, and the bounds of its unlisted rows. */

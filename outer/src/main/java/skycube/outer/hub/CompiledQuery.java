@@ -1,5 +1,6 @@
 package skycube.outer.hub;
 
+import skycube.sql.ValueTrend;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,18 @@ public record CompiledQuery(
     /** The columns of its {@code answers.NAME}. */
     List<SourceColumn> asSource() {
         return AnswersLayout.asSource(cut, plans, derived);
+    }
+
+    /** Whether it reads a value of that query whose trend, in that definition, is not the one that it was cut for. */
+    public boolean expectsOtherTrendOf(CompiledQuery source) {
+        List<SourceColumn> present = source.asSource();
+        return derived.stream()
+                .flatMap(own -> own.sources().stream())
+                .filter(read -> read.query() == source.definition().queryId())
+                .flatMap(read -> read.read().stream().map(read.columns()::get))
+                .filter(wanted -> wanted.trend() != ValueTrend.UNKNOWN)
+                .anyMatch(wanted -> present.stream()
+                        .anyMatch(column -> wanted.canHold(column) && column.trend() != wanted.trend()));
     }
 
     /** Whether a row stays while those that it reads stay and their totals grow, as far as that is known. */

@@ -25,7 +25,7 @@ class DerivedCutTest {
     private static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(1));
     private static final Plan HEALTH = Plan.compile(
             Schema.CDN,
-            "SELECT site, domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors, avg(bytes) AS mean FROM requests GROUP BY site, domain");
+            "SELECT site, domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors, avg(bytes) AS mean, max(bytes) AS top, min(bytes) AS least, quantile_disc(bytes, 0.99) AS p99, stddev(bytes) AS spread FROM requests GROUP BY site, domain");
     private static final String RECENT = "window_end > now() - INTERVAL 5 MINUTE";
 
     @ParameterizedTest
@@ -50,7 +50,7 @@ class DerivedCutTest {
         false | hits               | SELECT sum(hits) FROM answers.h, range(hits::INT)
         false | hits               | SELECT sum(hits) FROM answers.h UNION ALL SELECT hits FROM answers.h
         false | domain hits        | SELECT sum(a.hits) FROM answers.h a JOIN answers.h b USING (domain)
-        false | site domain hits errors mean | FROM answers.h
+        false | site domain hits errors mean top least p99 spread | FROM answers.h
         """)
     @Slow
     void windowsAreMergedBeforehandOnlyWhereThatCannotChangeTheResult(boolean isMerged, String read, String sql)
@@ -73,7 +73,14 @@ class DerivedCutTest {
         true  | sum(hits) FILTER (RECENT) < 0.5 * sum(hits) FILTER (NOT RECENT)
         true  | sum(hits) FILTER (RECENT) / sum(hits) < 0.01
         true  | sum(hits) < 0.5 * (SELECT sum(hits) FROM answers.h WHERE NOT RECENT)
-        true  | max(mean) > 100
+        false | max(mean) > 100
+        false | avg(mean) FILTER (RECENT) > 100
+        false | max(top) > 100 AND max(p99) > 100
+        true  | max(top) < 100
+        true  | min(top) > 100
+        true  | max(least) > 100
+        true  | max(mean) < 100
+        true  | max(spread) > 100
         false | max(errors) > 100 AND countif(errors > 10) >= 3
         false | max(errors / hits) > 0.1 AND bool_or(errors > 5)
         false | sum(CASE WHEN RECENT THEN errors ELSE 0 END) / sum(hits) FILTER (RECENT AND site = 'a') > 0.1
