@@ -51,6 +51,16 @@ public record WindowCoverageSum(
                         .toList());
     }
 
+    /** The same, with those sites named only as drained. */
+    public WindowCoverageSum withDrained(List<String> names) {
+        return new WindowCoverageSum(
+                isExact,
+                sites.stream().filter(site -> !names.contains(site.site())).toList(),
+                missing.stream().filter(name -> !names.contains(name)).toList(),
+                writtenOff,
+                union(drained, names));
+    }
+
     /** That answer, which was computed from these windows, with their coverage added to its own. */
     Answer addedTo(Answer answer) {
         WindowCoverageSum all = plus(of(answer));

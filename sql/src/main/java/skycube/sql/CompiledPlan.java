@@ -156,7 +156,9 @@ record CompiledPlan(
 
     @Override
     public ValueTrend trendOf(int output) {
-        return select.get(output).value() instanceof TypedNumber number ? PlanGrowth.trendOf(number.term()) : ValueTrend.UNKNOWN;
+        return select.get(output).value() instanceof TypedNumber number
+                ? PlanGrowth.trendOf(number.term())
+                : ValueTrend.UNKNOWN;
     }
 
     @Override

@@ -42,8 +42,8 @@ final class PlanGrowth {
 
     static ValueTrend trendOf(NumericTerm term) {
         return switch (term) {
-            case AggregateTerm.Extreme extreme when !extreme.isTime() ->
-                extreme.fold() == Fold.MIN ? ValueTrend.MINIMUM : ValueTrend.MAXIMUM;
+            case AggregateTerm.Extreme extreme
+            when !extreme.isTime() -> extreme.fold() == Fold.MIN ? ValueTrend.MINIMUM : ValueTrend.MAXIMUM;
             case AggregateTerm.Percentile _, ContinuousPercentile _, Average _ ->
                 USUAL.of(term).isSteady() ? ValueTrend.TYPICAL : ValueTrend.UNKNOWN;
             default -> ValueTrend.UNKNOWN;

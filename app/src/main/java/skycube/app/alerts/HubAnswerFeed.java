@@ -187,12 +187,14 @@ public record HubAnswerFeed(
     @Override
     public boolean readsLaterUpperLimit(QueryDefinition query) {
         QueryHistories histories = hub.histories();
-        return histories.upstreamPeriodsOf(query)
+        return histories
+                .upstreamPeriodsOf(query)
                 .filter(period -> !period.isSettled())
                 .map(DefinitionPeriod::definition)
                 .filter(source -> source.createdAt() > query.createdAt())
                 .anyMatch(source -> hasUpperLimit.test(source)
-                        || CompiledQuery.of(hub.schema(), query).expectsOtherTrendOf(CompiledQuery.of(hub.schema(), source)));
+                        || CompiledQuery.of(hub.schema(), query)
+                                .expectsOtherTrendOf(CompiledQuery.of(hub.schema(), source)));
     }
 
     @Override

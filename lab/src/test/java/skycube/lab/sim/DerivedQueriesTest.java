@@ -211,6 +211,36 @@ class DerivedQueriesTest {
                 .containsExactly("s2");
     }
 
+    /** The site is switched off within the window in which its drain begins. */
+    @Test
+    @Slow
+    void aRuleThatLooksBackDoesWithoutADrainedSiteThatOtherReadersStillName() throws Exception {
+        client(EAST)
+                .register(
+                        new QueryRequest(
+                                "health", HEALTH, 60_000, 60_000, 5_000, false, OptionalLong.of(at(0)), "test"),
+                        false);
+        put("total", TOTAL);
+        hubs.runUntil(75);
+        long askedAt = hubs.world().timeline().now();
+        hubs.producer(2).history().onDrainAsked(askedAt, askedAt + 600_000);
+        hubs.call(EAST, (hub, now) -> hub.drain("s2", 600_000, now));
+        hubs.runUntil(105);
+        hubs.stopSite(2);
+        hubs.runUntil(185);
+        List<Answer> ofRule = client(EAST).follow("total", false);
+        hubs.run(30);
+
+        assertThat(client(EAST).read("total", at(190), null).missing()).containsExactly("s2");
+        Answer judged = ofRule.stream()
+                .filter(answer -> answer.window().start() == at(190))
+                .toList()
+                .getLast();
+        assertThat(judged.missing()).isEmpty();
+        assertThat(judged.drained()).containsExactly("s2");
+        assertThat(judged.sites()).hasSize(2).allMatch(Answer.Coverage::complete);
+    }
+
     @Test
     @Slow
     void aReplacedReaderKeepsItsFinalsAndItsStream() throws Exception {

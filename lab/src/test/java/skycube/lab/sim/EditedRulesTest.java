@@ -123,7 +123,8 @@ class EditedRulesTest {
 
     @Test
     void aRuleOnAMaximumWaitsForCompleteWindowsOnceItsSourceHasAMinimumInThatPlace() throws InterruptedException {
-        var trial = new RuleTrial(second -> List.of(new Requests("shop", second >= 60 && second % 20 < 12 ? 500 : 200, 1, 20)));
+        var trial = new RuleTrial(second ->
+                List.of(new Requests("shop", second >= 60 && second % 20 < 12 ? 500 : 200, 1, 20)));
         String extreme = "SELECT domain, %s(status) AS x FROM requests GROUP BY 1";
         trial.putAt(20, query("edited", extreme.formatted("max"), 20, 20));
         trial.putAt(21, query("kept", extreme.formatted("max"), 20, 20));

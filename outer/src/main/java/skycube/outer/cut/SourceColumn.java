@@ -1,8 +1,8 @@
 package skycube.outer.cut;
 
-import skycube.sql.ValueTrend;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import skycube.sql.ValueTrend;
 
 /**
  * A column of {@code answers.NAME}. Standing queries over answers store it as JSON, so the names here are a stored format.

@@ -1,6 +1,5 @@
 package skycube.outer.cut;
 
-import skycube.sql.ValueTrend;
 import static java.util.stream.Collectors.joining;
 import static skycube.outer.tree.NodeFactory.subqueryTable;
 import static skycube.outer.tree.NodeFactory.with;
@@ -32,6 +31,7 @@ import skycube.outer.tree.Constant;
 import skycube.outer.tree.DuckDbSyntaxService;
 import skycube.outer.tree.Trees;
 import skycube.outer.tree.UnsupportedQueryException;
+import skycube.sql.ValueTrend;
 
 /**
  * Puts a <em>stand-in</em> in the place of each read of {@code answers.NAME}: an aggregation over records that has the table's columns.

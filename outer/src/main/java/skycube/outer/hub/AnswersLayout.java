@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.sql.ValueTrend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +24,7 @@ import skycube.outer.tree.Constant;
 import skycube.outer.tree.Trees;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.sql.ValueTrend;
 
 /** The columns of {@code answers.NAME}, and where each takes its values from. */
 final class AnswersLayout {
@@ -93,7 +93,13 @@ final class AnswersLayout {
                                     ? Role.TOTAL
                                     : roleOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans);
             described.add(new SourceColumn(
-                    column.name(), column.type(), role, ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place), role == Role.VALUE ? trendOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans) : ValueTrend.UNKNOWN));
+                    column.name(),
+                    column.type(),
+                    role,
+                    ends < 0 ? place : FIRST_OUTPUT + layout.outputOf(place),
+                    role == Role.VALUE
+                            ? trendOf(cut.columns().get(place - FIRST_OUTPUT), cut, plans)
+                            : ValueTrend.UNKNOWN));
         }
         return described;
     }

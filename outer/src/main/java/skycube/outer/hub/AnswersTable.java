@@ -240,7 +240,8 @@ public final class AnswersTable implements WindowTable {
                                 own.get(place).name(),
                                 columns().get(place).type(),
                                 own.get(place).role(),
-                                own.get(place).valuePlace(), own.get(place).trend()))
+                                own.get(place).valuePlace(),
+                                own.get(place).trend()))
                         .toList(),
                 standing.locationsOf(query),
                 standing.hasUpperLimit(query),

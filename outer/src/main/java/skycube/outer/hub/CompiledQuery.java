@@ -1,6 +1,5 @@
 package skycube.outer.hub;
 
-import skycube.sql.ValueTrend;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import skycube.outer.cut.TableCatalog;
 import skycube.outer.cut.TableName;
 import skycube.outer.tree.Trees;
 import skycube.sql.Plan;
+import skycube.sql.ValueTrend;
 import skycube.wire.QueryDefinition;
 import skycube.wire.StoredQueryDecomposition;
 

@@ -36,8 +36,10 @@ final class DerivedAnswers {
     enum Positions {
         /** The answer is about the furthest. Windows that are behind give only lower bounds, as the parts of any query do. */
         ONE,
-        /** Each window counts at its own, and {@code through} is only the least. This is for rules and tables, which go by the rows alone. */
-        AS_READ
+        /** Each window counts at its own, and {@code through} is only the least. This is for tables, which go by the rows alone. */
+        AS_READ,
+        /** Likewise, for rules. They see a drained site as idle, although the window in which its drain began waits until it is back. */
+        FOR_RULE
     }
 
     /**
@@ -113,14 +115,14 @@ final class DerivedAnswers {
                     Reason.INVALID, "that is a revision of the window that starts at " + after.start());
         }
         return read(
-                        query,
-                        start,
-                        new Request(
-                                after,
-                                isForRule ? Positions.AS_READ : Positions.ONE,
-                                false,
-                                false,
-                                ScanLimit.untimed(query.owner(), isForRule, isAbandoned)));
+                query,
+                start,
+                new Request(
+                        after,
+                        isForRule ? Positions.FOR_RULE : Positions.ONE,
+                        false,
+                        false,
+                        ScanLimit.untimed(query.owner(), isForRule, isAbandoned)));
     }
 
     /** A rule's answer for a window that its definition does not have. It is never final. */
@@ -132,7 +134,7 @@ final class DerivedAnswers {
         try (var tables = new SourceTables(cut.sources())) {
             SourceReader.Summaries read = sources.read(cut, window, state, tables);
             requireEnoughWindows(compiled, read);
-            Answer part = partOf(window, read, tables, false, false, state, null, Positions.AS_READ);
+            Answer part = partOf(window, read, tables, false, false, state, null, Positions.FOR_RULE);
             return evaluator.answer(compiled, List.of(part)).answer();
         }
     }
@@ -273,7 +275,9 @@ final class DerivedAnswers {
             Positions positions)
             throws InterruptedException {
         WindowsSummary all = read.all();
-        WindowCoverageSum coverage = all.coverage();
+        WindowCoverageSum coverage = positions == Positions.FOR_RULE
+                ? all.coverage().withDrained(read.drainedSites(state.fleet()))
+                : all.coverage();
         if (all.hasExpired() && all.isEmpty()) {
             throw sourcesExpired();
         }

@@ -36,6 +36,7 @@ import skycube.outer.ScanLimit;
 import skycube.outer.cut.DerivedCut;
 import skycube.outer.cut.SourceColumn;
 import skycube.wire.Feature;
+import skycube.wire.Fleet;
 import skycube.wire.QueryDefinition;
 
 /** Gathers what a derived query reads of its sources for one window. It is safe for any thread. */
@@ -60,6 +61,7 @@ final class SourceReader {
             long madeBefore,
             boolean ownsFinals,
             ScanLimit limit,
+            Fleet fleet,
             QueryHistories histories,
             Map<Long, SourceChanges.Roots> roots) {
         long time() {
@@ -71,7 +73,15 @@ final class SourceReader {
      * @param newest those of the windows that end within the reader's own, or else of the last one
      * @param neededUntil by definition of a source, the end of its last window that the reader needs, whether or not that has begun
      */
-    record Summaries(WindowsSummary all, WindowsSummary newest, Map<QueryDefinition, Long> neededUntil) {}
+    record Summaries(WindowsSummary all, WindowsSummary newest, Map<QueryDefinition, Long> neededUntil) {
+        /** The sites that are drained in the newest windows, and that no window from before the drain's own first one waits for. */
+        List<String> drainedSites(Fleet fleet) {
+            return newest.coverage().drained().stream()
+                    .filter(name ->
+                            fleet.site(name).filter(all::waitsOnlyFromDrainOf).isPresent())
+                    .toList();
+        }
+    }
 
     /** The windows that end from that time on, up to the next band's. */
     private record Band(long firstEnd, boolean isNeeded) {}
@@ -119,6 +129,7 @@ final class SourceReader {
                 it.readerProgress().madeBefore(query),
                 it.readerProgress().isOn(),
                 limit,
+                it.fleet(),
                 it.histories(),
                 roots);
     }

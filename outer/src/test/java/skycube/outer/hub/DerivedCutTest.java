@@ -25,7 +25,7 @@ class DerivedCutTest {
     private static final DuckDbPool POOL = new DuckDbPool(DuckDbPool.Limits.of(1));
     private static final Plan HEALTH = Plan.compile(
             Schema.CDN,
-            "SELECT site, domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors, avg(bytes) AS mean, max(bytes) AS top, min(bytes) AS least, quantile_disc(bytes, 0.99) AS p99, stddev(bytes) AS spread FROM requests GROUP BY site, domain");
+            "SELECT site, domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors, avg(bytes) AS mean, max(bytes) AS top, min(bytes) AS least, quantile_disc(bytes, 0.99) AS p99, max(bytes) - min(bytes) AS spread FROM requests GROUP BY site, domain");
     private static final String RECENT = "window_end > now() - INTERVAL 5 MINUTE";
 
     @ParameterizedTest
