@@ -32,5 +32,7 @@ Three leads had the same root, and so had one find of a simulator test.
 | A receipt waited behind 26 kB of orders on a thin link. The site took that way for slow and changed its lead, and the other hub sent its own 30 kB | What the site has heard meanwhile counts towards that way's rate. Nor does the relay lag while the lead's own receipts are overdue | `HubConnectionTest`, `QuestionsAheadOfBacklogTest` |
 | A final whose claim was granted was thrown away if it waited 1.7 s to be stored | Only one that waits for its claim is | `FinalsAwaitingClaimsTest` |
 
+`far-site-starves-on-free-link` now passes, once each way. The far site sent 745 kB a minute beside the near one's 758, and 708 beside 719 with one slow hub. In the first run its estimate stood at 250 kB/s, above which a rate in doubt does not rise.
+
 **Cost.** About seven bytes for each frame, from hub to site. A busy hub's first answers after a long turn may be old, within the 15 s or with sites named as missing, where it used to be 503 until it had caught up.
 A request that the other hub really has dropped is repeated after up to 80 s, or 160 s for archives, if no other reply has come meanwhile.

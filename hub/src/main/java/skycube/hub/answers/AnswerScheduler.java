@@ -118,7 +118,7 @@ final class AnswerScheduler {
             visit(plan, hub);
             backlogs.visit(plan, confirmedTime, reach, hub);
         }
-        backlogs.wake(reach, now);
+        backlogs.wake(reach, recovery.isAskingForAll(), now);
         if (budget.isTrimDue(now)) {
             budget.trim(sharedPlans.all(), ledger, now);
             hub.sites()

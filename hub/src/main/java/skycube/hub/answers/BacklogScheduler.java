@@ -77,12 +77,20 @@ final class BacklogScheduler {
                 .forEach(waiting::add);
     }
 
-    /** Gives the free places to the plans in turn. */
-    void wake(SiteReach reach, Now now) {
+    /**
+     * Gives the free places to the plans in turn.
+     *
+     * @param areFinalsComing whether missed finals are being copied. A copy costs far less than an open window, so only followed plans go on.
+     */
+    void wake(SiteReach reach, boolean areFinalsComing, Now now) {
         places.removeIf(place -> !place.pending.isWaking() || now.since(place.takenAt) > PLACE_MILLIS);
         for (int looks = LOOKS_IN_ROUND; looks > 0 && places.size() < PLACES && !waiting.isEmpty(); looks--) {
             int share = Math.clamp(PLACES / waiting.size(), 1, MOST_LOOKS_IN_TURN);
             WindowBacklog backlog = waiting.removeFirst();
+            if (areFinalsComing && !backlog.isFollowed()) {
+                waiting.add(backlog);
+                continue;
+            }
             looks -= backlog.wake(share, reach, pending -> places.add(new Place(pending, now.elapsed())));
             if (backlog.hasWindowToWake(reach)) {
                 waiting.add(backlog);

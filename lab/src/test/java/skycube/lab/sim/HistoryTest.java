@@ -105,11 +105,14 @@ class HistoryTest {
         leapTo(2 * HOUR + 200);
         hubs.stopSite(1);
         var isBusy = new AtomicBoolean();
+        var singly = new ArrayList<Span>();
         hubs.world().network().addTap((_, _, message, _) -> {
-            if (MessageCodec.decode(message) instanceof CopyMessage.FinalWanted wanted
-                    && wanted.window().length() == 1_000L * HOUR
-                    && !isBusy.getAndSet(true)) {
-                hubs.world().network().occupy(hubs.machine(EAST).machine(), 20_000);
+            if (MessageCodec.decode(message) instanceof CopyMessage.FinalWanted wanted) {
+                if (BUSY.encloses(wanted.window())) {
+                    singly.add(wanted.window());
+                } else if (wanted.window().equals(new Span(at(HOUR), at(2 * HOUR))) && !isBusy.getAndSet(true)) {
+                    hubs.world().network().occupy(hubs.machine(EAST).machine(), 20_000);
+                }
             }
         });
 
@@ -117,6 +120,7 @@ class HistoryTest {
         hubs.run(60);
 
         assertThat(isBusy).isTrue();
+        assertThat(singly).isEmpty();
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
         assertThat(singleHeadingsAt(WEST)).as("it has copied archives").isZero();
     }

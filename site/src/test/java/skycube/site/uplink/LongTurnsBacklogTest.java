@@ -38,6 +38,7 @@ final class LongTurnsBacklogTest {
     private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
     private int domains = 3_000;
     private long reportMillis = 600;
+    private long bytesPerSecond = 2_500_000;
     private boolean isAwaited;
     private long time;
     private long frames;
@@ -65,6 +66,7 @@ final class LongTurnsBacklogTest {
     void theBacklogStaysLevelWhileAHubAwaitsRepliesAllTheTime() {
         domains = 30_000;
         isAwaited = true;
+        bytesPerSecond = 60_000;
         reportMillis = 10;
 
         assertThat(windowsOwedAfterTurnsOf(200)).isLessThanOrEqualTo(2 * VIEWS);
@@ -97,7 +99,7 @@ final class LongTurnsBacklogTest {
             scheduler.onOrders(new Orders(FrameChainId.NONE, frames, List.of(steer), List.of()), now());
         }
         scheduler.poll(_ -> {}, now());
-        scheduler.build(frames, 2_500_000, Long.MAX_VALUE, now()).ifPresent(built -> {
+        scheduler.build(frames, bytesPerSecond, Long.MAX_VALUE, now()).ifPresent(built -> {
             frames++;
             groupsSent += decoder.decode(built.frame()).reports().stream()
                     .flatMap(report -> report.blocks().stream())

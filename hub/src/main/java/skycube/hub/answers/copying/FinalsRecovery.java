@@ -158,6 +158,11 @@ public final class FinalsRecovery {
         return hasReason || isUnfinished || links.membership().absenceDetector().wasLong();
     }
 
+    /** Whether the other hub is being asked for every window that this one has missed. */
+    public boolean isAskingForAll() {
+        return isUnfinished && begunOn != null && begunOn == links.peer().session() && !walks.isEmpty();
+    }
+
     /** Whether this hub hears the other, and has copied the finals that only that one had when they met. */
     public boolean hasCaughtUpWithPeer() {
         return finishedOn != null && finishedOn == links.peer().session();

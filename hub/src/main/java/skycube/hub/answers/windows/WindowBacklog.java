@@ -37,6 +37,10 @@ public final class WindowBacklog {
         return parked;
     }
 
+    public boolean isFollowed() {
+        return !plan.followedQueries().isEmpty();
+    }
+
     /** Whether a window is to be opened, and there is room for it. */
     public boolean hasWindowToWake(SiteReach reach) {
         return (parked.newestToWake(reach).isPresent() || nextWithOldWindows().isPresent()) && room() > 0;
