@@ -21,6 +21,7 @@ import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.judge.Where;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.TestHooks;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 import skycube.wire.Bundle;
 
@@ -41,6 +42,20 @@ class BundlesTest {
                 assertThat(each).isPositive().isLessThan(hub.bytesPerMinute("simulator", Set.of()) / 5);
                 assertThat(hub.explain(member(1).sql()).sharedWith()).containsExactly("q1");
             }
+        });
+    }
+
+    /** The first member's domain has no records here. */
+    @Test
+    @KnownBug(
+            value = "a member's cost tells its owner of the other members' traffic",
+            failsWith = "the idle member's bytes")
+    void aMemberWithoutRecordsCostsFarLessThanABusyOne() {
+        runUntil(Scenario.calm(LOAD, family(0)), 88, simulation -> {
+            Hub hub = simulation.world().hubs().getFirst().serving().orElseThrow();
+            assertThat(hub.queryCosts().getFirst().linkBytes())
+                    .as("the idle member's bytes")
+                    .isLessThan(hub.queryCosts().get(1).linkBytes() / 2);
         });
     }
 

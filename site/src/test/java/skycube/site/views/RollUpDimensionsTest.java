@@ -6,6 +6,8 @@ import static skycube.site.views.ThreeCubes.BY_DOMAIN;
 import static skycube.site.views.ThreeCubes.HOUR;
 import static skycube.site.views.ThreeCubes.MINUTE;
 
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.views.ThreeCubes.Node;
+import skycube.testing.KnownBug;
 
 class RollUpDimensionsTest {
     private static final View COUNT = new View(Filter.all(), List.of(), List.of(View.Measure.RECORDS), List.of());
@@ -68,6 +71,28 @@ class RollUpDimensionsTest {
         assertOnlyDomainsAreGone(FIRST_HOUR);
         assertThat(site.nodes)
                 .allMatch(node -> node.isHealthy() && node.cube.stats().rollUpLost() == 0);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a file that no node can mend keeps an erased dimension until it expires",
+            failsWith = "the damaged file")
+    void erasingAlsoReachesAFileThatIsDamagedAlikeAtEveryNode() throws IOException {
+        site.live(10 * MINUTE);
+        Node node = site.nodes.getFirst();
+        String file = node.fileOf(FIRST_MINUTE);
+        for (Node each : site.nodes) {
+            each.flipBit(each.fileOf(FIRST_MINUTE), 3);
+        }
+        byte[] damaged = node.read(file);
+
+        leaveOut(Set.of("domain"), true);
+        site.nodes.forEach(Node::start);
+        site.live(10 * MINUTE);
+
+        assertThat(node.disk.list().containsKey(file) && Arrays.equals(node.read(file), damaged))
+                .as("whether the damaged file is as it was")
+                .isFalse();
     }
 
     @Test
