@@ -9,6 +9,8 @@ public enum Feature {
     DOUBTFUL_DRAINS(11),
     /** A drained site first waits for the records from before its drain, and its log keeps when the drain began. */
     CLOSING_DRAINS(11),
+    /** Sites tell the hubs their lateness. */
+    SITE_LATENESS(11),
     /** A claim leaves out the sites that are drained in its windows. The version that accepts a loss at such a site adds them. */
     DRAINS_APART_FROM_CLAIMS(11),
     /** The hubs tell each other which windows of each rule they have judged, by {@link PeerMessage.WindowsJudged}. */

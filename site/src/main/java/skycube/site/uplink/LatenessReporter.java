@@ -20,8 +20,7 @@ final class LatenessReporter {
     private final Map<String, Told> toldByHub = new HashMap<>();
 
     void poll(long millis, List<HubConnection> hubs, Catalog catalog, Now now) {
-        // The message came with the same format as the drains that wait for the lateness.
-        if (catalog.fleet().filter(Feature.CLOSING_DRAINS::isOnIn).isEmpty()) {
+        if (catalog.fleet().filter(Feature.SITE_LATENESS::isOnIn).isEmpty()) {
             return;
         }
         for (HubConnection hub : hubs) {
