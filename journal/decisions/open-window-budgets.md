@@ -33,4 +33,4 @@ The lab's harsh mix of 10,000 queries has about 11,000 windows of sliding querie
 
 ## What remains
 
-A hub does not count the windows that wait for a quorum, or that a stream follows while a seal is held. Readers can open the windows of a query that opens late. A site's cube keeps some 100 bytes for each view and held slice, which no budget counts.
+A hub does not count the windows that wait for a quorum, or that a stream follows while a seal is held. Readers can open the windows of a query that opens late. While a site does not follow a window, a reader who comes from the other hub with a newer revision may have to wait for its seal. A site's cube keeps some 100 bytes for each view and held slice, which no budget counts.

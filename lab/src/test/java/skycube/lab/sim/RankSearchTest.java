@@ -9,6 +9,8 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -29,6 +31,7 @@ import skycube.lab.sim.judge.QueryModel;
 import skycube.lab.sim.judge.SelectedValue;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.TestHooks;
+import skycube.lab.sim.world.VirtualTimeScheduler;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Row;
@@ -136,6 +139,29 @@ class RankSearchTest {
         hubs.runUntil(128);
 
         assertThat(names).allMatch(percent -> hubs.isFinal(EAST, "p" + percent, 60));
+    }
+
+    @Test
+    void aSearchThatOutlastsADozenNewerWindowsStillEnds() {
+        var timeline = new AtomicReference<VirtualTimeScheduler>();
+        TestHooks slowRounds = new TestHooks() {
+            @Override
+            public Uplink.Parts uplink(Uplink.Parts parts) {
+                return replace(parts, Cube.class, around(Cube.class, parts.cube(), "withValues", (_, real) -> {
+                    var turn = new CompletableFuture<Void>();
+                    timeline.get().after(40_000, () -> turn.complete(null));
+                    return turn.thenCompose(_ -> (CompletableFuture<?>) real.get());
+                }));
+            }
+        };
+        var hubs = new TwoHubs(slowRounds, 2, new TrafficSettings(120, 600, 0.3, false, 45));
+        timeline.set(hubs.world().timeline());
+        var queries = new JudgedQueries(hubs);
+        queries.put("listing", LISTING, 5, 5);
+
+        hubs.runUntil(300);
+
+        queries.assertFinalAndRightUpTo(70);
     }
 
     private static QueryRequest percentileOfMinute(String percent) {

@@ -3,6 +3,7 @@ package skycube.hub.answers.evaluating;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.answers.copying.FinalsCopier;
@@ -33,7 +34,7 @@ public final class RefinementScheduler {
     private static final long PATIENCE_MILLIS = 4_000;
 
     private static final long REPEAT_MILLIS = SiteOrderBatcher.MEMORY_MILLIS + 1_000;
-    /** Of one plan's windows, how many a site is asked about at a time. The newest go first. */
+    /** Of one plan's windows, how many a site is asked about at a time. The newest go first. As many older ones go on with their rank searches. */
     private static final int WINDOWS_AT_ONCE = 12;
     /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
     private static final long OVERDUE_MILLIS = 30_000;
@@ -76,7 +77,19 @@ public final class RefinementScheduler {
             var _ = workerPool.succeeds(pending.window(), () -> chase(pending, isCopyDue, inWork, hub));
             isUnfinished = isUnfinished || isUnfinished(pending, hub);
         }
+        if (inWork.values().stream().anyMatch(windows -> windows > WINDOWS_AT_ONCE)) {
+            continueOldestSearches(sharedPlan, hub);
+        }
         return new NextVisit(isUnfinished, nextCopyAt);
+    }
+
+    /** Otherwise newer windows would displace every search that takes long, and none would end while there is traffic. */
+    private void continueOldestSearches(SharedPlan sharedPlan, HubKnowledge hub) {
+        var inWork = new HashMap<String, Integer>();
+        for (PendingAnswer pending : sharedPlan.pendingAnswers().values()) {
+            var _ = workerPool.succeeds(
+                    pending.window(), () -> sendAsks(pending, ask -> ask.ranks().size() > 1, inWork, hub));
+        }
     }
 
     /** Whether the other hub is due to be asked about the window, or must reply before the window can go on. */
@@ -111,19 +124,23 @@ public final class RefinementScheduler {
     /** @param inWork by site, about how many of the plan's windows it has been asked so far */
     private void chase(PendingAnswer pending, boolean isCopyDue, Map<String, Integer> inWork, HubKnowledge hub) {
         SharedPlan sharedPlan = pending.sharedPlan();
-        boolean overdue = hub.time() - pending.window().end() > OVERDUE_MILLIS;
         if (isCopyDue && copier.begin(sharedPlan, pending.window(), urgencyOf(pending), hub.now())) {
             pending.inquiry().onTried(hub.now());
         }
         makeUpForLacks(pending, hub);
-        if (!maySendAsks(pending, hub) || copier.isCopying(sharedPlan, pending.window())) {
+        sendAsks(pending, ask -> ask.restart() || ask.hasItems(), inWork, hub);
+    }
+
+    private void sendAsks(
+            PendingAnswer pending, Predicate<Ask> isMeant, Map<String, Integer> inWork, HubKnowledge hub) {
+        if (!maySendAsks(pending, hub) || copier.isCopying(pending.sharedPlan(), pending.window())) {
             return;
         }
-
+        boolean overdue = hub.time() - pending.window().end() > OVERDUE_MILLIS;
         pending.asks().bySite().forEach((site, want) -> {
             SiteStanding standing = hub.sites().get(site);
             if (standing.isSpeaking()
-                    && (want.ask.restart() || want.ask.hasItems())
+                    && isMeant.test(want.ask)
                     && isWorthAsking(standing, want.ask)
                     && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
                 send(standing, pending, want, overdue && !pending.inquiry().wasTried() && hub.isOtherHubUp(), hub);
