@@ -138,6 +138,26 @@ class EditedRulesTest {
         assertThat(trial.pagesOf("of_edited")).isEmpty();
     }
 
+    /** The percentile keeps the source's open window from being exact. */
+    @Test
+    void rulesOnAMaximumAndAPercentileOfAnswersPageWhileTheirWindowIsOpen() throws InterruptedException {
+        var trial = new RuleTrial(second -> List.of(new Requests("shop", 200, second >= 62 ? 900_000 : 1_000, 20)));
+        trial.putAt(
+                20,
+                query(
+                        "sizes",
+                        "SELECT domain, max(bytes) AS top, quantile_disc(bytes, 0.99) AS p99 FROM requests GROUP BY 1",
+                        30,
+                        30));
+        String high = "SELECT domain FROM answers.sizes GROUP BY 1 HAVING max(%s) > 100000";
+        trial.putAt(25, rule("top", high.formatted("top"), 30, 30, 0));
+        trial.putAt(26, rule("p99", high.formatted("p99"), 30, 30, 0));
+        trial.hubs().runUntil(77);
+
+        assertThat(trial.pagesOf("top")).hasSize(1);
+        assertThat(trial.pagesOf("p99")).hasSize(1);
+    }
+
     @Test
     void oldAndNewWindowsThatEndSideBySideDoNotEndEachOthersPage() throws InterruptedException {
         var trial = new RuleTrial(_ -> List.of(new Requests("shop", 200, 1, 10)));

@@ -200,11 +200,17 @@ final class SourceStandIns {
             return Optional.empty();
         }
         boolean isTotal = columns.get(value).role() == Role.TOTAL;
+        // An extreme, a mean or a percentile that has had one record is never null again.
+        String orInInexactWindow = isTotal
+                ? " OR r.c%2$d > 0"
+                : columns.get(value).trend() == ValueTrend.UNKNOWN
+                        ? ""
+                        : " OR (r.c%1$d IS NOT NULL AND r.c%2$d IS NOT NULL)";
         Function<String, JsonNode> sql = text -> syntax.template(text.formatted(value, low, low + 1));
         return Optional.of(new Ends(
                 sql.apply(isTotal ? "coalesce(r.c%2$d, 0)" : "r.c%2$d"),
                 sql.apply(isTotal ? "coalesce(r.c%3$d, CASE WHEN i.has_unlisted IS NULL THEN 0 END)" : "r.c%3$d"),
-                sql.apply("(i.has_unlisted IS NULL AND r.c%1$d IS NOT NULL)" + (isTotal ? " OR r.c%2$d > 0" : "")),
+                sql.apply("(i.has_unlisted IS NULL AND r.c%1$d IS NOT NULL)" + orInInexactWindow),
                 Constant.isNumberType(columns.get(value).type()),
                 isTotal));
     }
