@@ -16,5 +16,6 @@ Area: the hub.
 | How often is such a question asked? | Every 10 s, or once a slide | Once a slide, since each makes every site read a whole window. So a page can be a slide late there |
 
 **What the seeds found.** My first version kept one last end for all earlier rhythms. After two edits, the middle rhythm then held a page until the oldest had ended (seed 1051 of `RandomRulesTest`).
+And an alert of a lead-in window came back from a restart with another definition's order of columns (seed 1093). Seeds 1084, 1085 and 1129 repeat a page, which is not traced.
 
 **The stored form is unchanged.** An alert is stored with its group under the definition that last had its row, which its window's end identifies. If two definitions have that end, the stored page's labels decide.

@@ -133,14 +133,23 @@ final class RuleHistory {
                 .or(() -> candidates.stream().findFirst());
     }
 
-    /** Those that have a window with that end, newest first. One more follows, since those may have been cleared away. */
+    /** Those that have a window with that end, newest first, and then those whose lead-in may. One more follows, since those may have been cleared away. */
     private Stream<QueryDefinition> definitionsEndingAt(long end, QueryHistory known) {
         return Stream.concat(
                 known.periods().reversed().stream()
                         .filter(period -> period.has(
                                 new Span(end - period.definition().windows().length(), end)))
                         .map(DefinitionPeriod::definition),
-                Stream.of(knownRule));
+                Stream.concat(
+                        known.periods().reversed().stream()
+                                .filter(period -> period.from() < period.until())
+                                .map(DefinitionPeriod::definition)
+                                .filter(later -> later.windows().overlaps()
+                                        && later.createdAt() < end
+                                        && end
+                                                < later.windows().first()
+                                                        + later.windows().length()),
+                        Stream.of(knownRule)));
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the definitions would cost a sweep for each answer.
