@@ -15,7 +15,9 @@ import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.TestHooks;
 import skycube.site.LeaseRequest;
+import skycube.testing.KnownBug;
 import skycube.wire.AlertRule;
+import skycube.wire.QueryDefinition;
 
 /** The producer "old" of s0 dies at second 10, and is overdue from second 40. A rule is true of the records that s0 has from second 80 to 100. */
 class DeadProducerPagesTest implements TestHooks {
@@ -38,6 +40,23 @@ class DeadProducerPagesTest implements TestHooks {
         hubs.runUntil(120);
 
         assertThat(pageChanges).containsExactly(true, false);
+    }
+
+    @Test
+    @KnownBug(value = "a row counts as true from the start of its first window", failsWith = "the page's changes")
+    void aProducerThatDiedLongBeforeHoldsNoPageOfASlidingRule() {
+        QueryDefinition tumbling = hubs.hub(EAST).definition("rule").orElseThrow();
+        hubs.call(EAST, (hub, now) -> hub.delete("rule", OptionalLong.empty(), now));
+        var request = new QueryRequest(
+                "rule", tumbling.sql(), 60_000, 5_000, 2_000, false, OptionalLong.empty(), "test", tumbling.alert());
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        renewAt(35, "old");
+
+        hubs.runUntil(110);
+        assertThat(pageChanges).containsExactly(true);
+        hubs.runUntil(220);
+
+        assertThat(pageChanges).as("the page's changes").containsExactly(true, false);
     }
 
     /** The site's seals pass over one producer throughout, so its marks do not show the change. */
