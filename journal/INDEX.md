@@ -6,8 +6,10 @@
 
 ### SQL
 
+- [A failing record fails a statement at the PostgreSQL port](decisions/failing-records-at-the-port.md)
 - [Bounds and sure rows through outer SQL](decisions/bounds-through-outer-sql.md)
 - [Counting distinct clients](decisions/distinct-counts.md)
+- [Cutting stored queries again](decisions/cutting-stored-queries-again.md)
 - [Expressions at the sites](decisions/site-expressions.md)
 - [Log lines through a hub](decisions/log-lines.md)
 - [One gate before DuckDB](decisions/statement-gate.md)
@@ -40,11 +42,21 @@
 ### alerts
 
 - [Rules and questions while a site is away](decisions/rules-and-absent-sites.md)
+- [Which sites can be in a row](decisions/sites-in-a-row.md)
+
+### clients and tests
+
+- [Tests begin only when the machine has cores for them](decisions/admit-tests-by-cores.md)
 
 ### design
 
 - [A shorter manual](decisions/shorter-manual.md)
 - [What came before, and why this design](decisions/prior-art.md)
+
+### floods and overload
+
+- [Budgets for open windows](decisions/open-window-budgets.md)
+- [Receipts of arrival, and a busy hub that keeps its links](decisions/arrival-receipts.md)
 
 ### ingest and the site's log
 
@@ -96,6 +108,7 @@
 
 ### the fleet
 
+- [A drain first closes the time before it](decisions/closing-drains.md)
 - [A drain is a promise of the site's log, which the fleet then records](decisions/drains.md)
 - [A model of the override, and why a rebooted hub still waits](decisions/votes-model.md)
 - [A site that is behind seals by the fleet's time](decisions/fleet-time.md)
@@ -113,6 +126,7 @@
 - [A hub's first half minute, and a small fleet's CPU](decisions/hub-cold-start.md)
 - [A hub's return must not make the other hub late](decisions/hub-returns.md)
 - [A name that was lost stays lost](decisions/query-names.md)
+- [A rule's state follows from its windows' verdicts](decisions/rules-through-edits.md)
 - [A schema that grows](decisions/growing-schema.md)
 - [A share of everything for each token](decisions/token-shares.md)
 - [A short heading, and many queries on one stream](decisions/short-heading.md)
@@ -129,6 +143,7 @@
 - [Evener load and a shorter turn, for 300 sites](decisions/hub-under-load.md)
 - [From a decoded frame to the merged totals](decisions/numbered-postings.md)
 - [One description of the fleet](decisions/fleet.md)
+- [One place says what has become of a window](decisions/query-timeline.md)
 - [One query for every customer's token](decisions/shared-queries.md)
 - [Parking the windows that wait for a site](decisions/parking.md)
 - [Parsing the dialect, and evaluating it over bounds](decisions/sql.md)
@@ -141,12 +156,14 @@
 - [Standing queries over answers](decisions/derived-queries.md)
 - [Sums beyond 2^63, and the last bit of avg](decisions/large-sums.md)
 - [The catalog goes by a quorum of the sites](decisions/catalog-quorum.md)
+- [The finals of a query over answers have one owner](decisions/reader-finals.md)
 - [The shares of a hub's heap, in one place](decisions/heap-shares.md)
 - [Three ways in which an answer was silently not the one asked for](decisions/silent-differences.md)
 - [Tokens with a condition on records](decisions/token-conditions.md)
 - [Upgrading node by node](decisions/upgrades.md)
 - [What a hub missed, it gets from the other hub](decisions/missed-frames.md)
 - [What a site costs of a hub's heap](decisions/hub-heap.md)
+- [What an unexpected exception costs a hub](decisions/failure-boundary.md)
 - [When a hub may serve, and what a removed hub can still do](decisions/hub-membership.md)
 - [When a site comes back](decisions/return.md)
 - [When the hub is the limit](decisions/hub-capacity.md)
@@ -739,26 +756,52 @@
 
 ### SQL
 
+- [A customer's query took over another's table of answers](bugs/0.4.0/customers-name-takes-over-answers-table.md)
 - [A lookup's row that looked empty had a null key](bugs/0.4.0/lookup-rows-that-look-empty.md)
+- [A pair that is tested against a subquery was miscounted](bugs/0.4.0/pair-in-subquery-miscounts.md)
+- [A prepared `SELECT *` gave values under other columns' names](bugs/0.4.0/prepared-statement-swaps-columns.md)
+- [A record that overflowed was silently left out at the PostgreSQL port](bugs/0.4.0/port-overflows-silently.md)
+- [A running query's own definition was refused after a column was added](bugs/0.4.0/added-column-refuses-repeated-put.md)
+- [A stored query kept the faults of the release that had cut it](bugs/0.4.0/old-query-keeps-wrong-cut.md)
 - [One customer's stopped queries left the others to start new children](bugs/0.4.0/others-wait-for-used-up-child.md)
 - [One statement's memory made the next one fail](bugs/0.4.0/child-keeps-freed-memory.md)
+- [Several `arg_max` named a request that nobody made](bugs/0.4.0/arg-max-mixes-requests.md)
+- [The PostgreSQL port gave other values than PostgreSQL, with no error](bugs/0.4.0/port-differs-without-error.md)
+- [The PostgreSQL port refused some statements that drivers write](bugs/0.4.0/port-refuses-drivers-spellings.md)
+- [The PostgreSQL port showed a part as the whole](bugs/0.4.0/port-shows-backlog-as-whole.md)
+- [`max(x, n)` over answers was merged, and a BLOB came back as its text](bugs/0.4.0/reader-merges-top-values.md)
 
 ### alerts
 
+- [A customer's streams held up rules over answers](bugs/0.4.0/customer-holds-up-rules.md)
 - [A hub that is cut off can revive a page](bugs/0.4.0/cut-off-hub-revives-page.md)
+- [A lookup's upload stopped a rule over answers](bugs/0.4.0/upload-breaks-reader.md)
+- [A query that arrived after its lookup's version was cleared away stayed `running`](bugs/0.4.0/query-without-its-lookup.md)
 - [A quick rolling restart repeated a page](bugs/0.4.0/rolling-restart-repeats-page.md)
 - [A restarted hub repeated a page that the other had ended](bugs/0.4.0/restarted-hub-repeats-ended-page.md)
 - [A rule on a maximum or minimum paged on a window's first records](bugs/0.4.0/rule-on-extreme-pages-falsely.md)
+- [A rule paged falsely after its source gained an upper limit](bugs/0.4.0/source-gains-upper-limit.md)
 - [A sliding rule paged for a blip](bugs/0.4.0/sliding-rule-pages-falsely.md)
+- [A tolerance went by all sites, although WHERE left only some](bugs/0.4.0/tolerance-ignores-where.md)
+- [An added column changed a query at its lookup's next upload](bugs/0.4.0/added-column-changes-query.md)
 - [An alert ended although a missing site had records in its row](bugs/0.4.0/records-sent-ahead-hold-no-alert.md)
+- [An edit left a sliding rule blind, or judged it on a few seconds](bugs/0.4.0/edited-sliding-rule.md)
+- [An edit lost a page, or sent it twice](bugs/0.4.0/edit-restarts-rule.md)
+- [An incident within an outage of Alertmanager paged nobody](bugs/0.4.0/page-lost-in-outage.md)
+- [One failed window of its source silenced a rule for an hour](bugs/0.4.0/failed-window-silences-rule.md)
+- [Rules over answers fired for good on steady traffic](bugs/0.4.0/rule-over-answers-pages-on-steady-traffic.md)
 - [Silence ended a page when one dead producer followed another](bugs/0.4.0/one-dead-producer-after-another.md)
 
 ### clients and tests
 
 - [A board of more than a day stayed empty](bugs/0.4.0/board-of-days-stays-empty.md)
+- [A command with `--topology` acted on the cluster of `$SKYCUBE_URL`](bugs/0.4.0/named-cluster-is-ignored.md)
 - [A trial never became final after a site's leader was killed](bugs/0.4.0/trial-never-final-after-failover.md)
+- [An export of an edited or added-again query lacked windows, or had them twice](bugs/0.4.0/export-of-edited-query.md)
+- [The console lost saves, and showed other lines or totals under an alert's name](bugs/0.4.0/console-loses-saves.md)
 - [The console showed another time, or other records, than were asked for](bugs/0.4.0/console-shows-other-time.md)
 - [The dashboard charted false dips, and failed on old ranges](bugs/0.4.0/dashboard-shows-parts-of-steps.md)
+- [`query apply --replace` gave a pinned query a new lookup](bugs/0.4.0/apply-unpins-lookup.md)
 
 ### expiry and clocks
 
@@ -767,25 +810,66 @@
 ### floods and overload
 
 - [A damaged page of the spill could be read before it was checked](bugs/0.4.0/spill-checked-before-output.md)
+- [Many open windows killed a site's nodes and stopped both hubs](bugs/0.4.0/open-windows-fill-heaps.md)
+- [Quick edits of one query stalled both hubs, and skipped the quotas](bugs/0.4.0/customers-edits-stall-hubs.md)
+- [Slow was taken for dead, and recovery added work](bugs/0.4.0/slow-is-taken-for-dead.md)
 
 ### ingest and the site's log
 
+- [A drain sealed past the lateness and the leases](bugs/0.4.0/drain-ignores-lateness.md)
+- [A noexec /tmp stopped site nodes, and a new JDK stopped SQL](bugs/0.4.0/hardened-server-stops-node.md)
+- [A raised lateness counted twice, and paged for good](bugs/0.4.0/raised-lateness.md)
+- [A rollback in a drain rejected the backlog, and left no mark](bugs/0.4.0/rollback-in-drain.md)
 - [A site that no hub had followed promised too much](bugs/0.4.0/site-that-no-hub-has-followed.md)
 - [An unnamed retry cannot be told from an equal batch](bugs/0.4.0/unnamed-retry-examined.md)
+- [Certificates of 0.3.0 let an added site give void receipts](bugs/0.4.0/old-certificates-give-void-receipts.md)
 - [Some errors of OTLP were not in OTLP's form](bugs/0.4.0/otlp-errors-are-no-status.md)
 - [Three copies that were damaged in different places were all given up](bugs/0.4.0/every-copy-damaged.md)
 
 ### the hub
 
+- ["Nothing has changed", but it did later](bugs/0.4.0/nothing-has-changed-was-untrue.md)
+- [A DELETE that got 503 removed a query whose PUT then got 200](bugs/0.4.0/failed-change-undoes-later-one.md)
 - [A bound widened at equal coverage](bugs/0.4.0/wider-cap-at-equal-coverage.md)
+- [A chain of queries over answers was exact without windows that had not begun](bugs/0.4.0/chain-is-exact-without-unbegun-windows.md)
+- [A cursor outlasted sharing, and anybody could read the queries' names](bugs/0.4.0/default-leaks.md)
+- [A customer with one site got an inexact answer after an exact one, in spite of `after`](bugs/0.4.0/hidden-sites-defeat-after.md)
+- [A drain cost windows their finals at a write-off](bugs/0.4.0/drain-costs-windows-at-write-off.md)
+- [A drain held every rule that looks back](bugs/0.4.0/drain-blinds-rules-over-answers.md)
 - [A hub did not copy the final that its reader had seen](bugs/0.4.0/final-not-copied-for-reader.md)
+- [A hub that was away for five minutes never caught up](bugs/0.4.0/returning-hub-never-catches-up.md)
 - [A power cut during a flush cost a hub its whole store](bugs/0.4.0/torn-manifest-costs-store.md)
+- [A query that no longer compiles stopped the hub at its next final](bugs/0.4.0/unfit-query-stops-maker.md)
+- [A question over thousands of unmade windows never ended](bugs/0.4.0/question-over-reader-never-ends.md)
+- [A replacement showed the finals of its twin, and was then withdrawn](bugs/0.4.0/twin-shows-final-of-lost-confirmation.md)
 - [A replacement's confirmation was lost with a disk, and finals changed](bugs/0.4.0/lost-confirmation-changes-final.md)
+- [A retirement within a drain stopped all finals](bugs/0.4.0/retirement-in-drain-stops-finals.md)
+- [A rule on a maximum, a mean or a percentile of answers paged only after its window](bugs/0.4.0/latency-rule-over-answers-waits.md)
+- [A site of the last release ran on after the confirmation](bugs/0.4.0/old-site-runs-on-after-confirmation.md)
+- [A site on a congested link could not be retired](bugs/0.4.0/slow-site-cannot-be-retired.md)
+- [A stream went by the time of its request after an edit](bugs/0.4.0/stream-goes-by-old-time.md)
+- [A stream with a bad revision, and an edit, stopped both hubs](bugs/0.4.0/bad-after-and-edit-stop-hubs.md)
 - [A sum over answers had an upper bound below the truth](bugs/0.4.0/merged-rows-hide-unlisted.md)
+- [A sum over the answers of a query with HAVING lost its lower bound](bugs/0.4.0/sum-over-answers-loses-lower-bound.md)
+- [An archive of a query over answers dropped a write-off](bugs/0.4.0/archive-drops-readers-write-off.md)
+- [An edit of the window's length counted some time twice](bugs/0.4.0/edited-window-counts-twice.md)
 - [An open answer over answers was exact for no single position](bugs/0.4.0/coverage-over-answers.md)
+- [An operator was given a customer's query for its own](bugs/0.4.0/operator-gets-customers-query.md)
+- [An upgrade, or a rollback, stopped every chain of queries over answers](bugs/0.4.0/upgrade-breaks-chained-readers.md)
+- [Expired windows passed for empty ones, or spoilt a new reader](bugs/0.4.0/expired-windows-pass-for-empty.md)
 - [Hubs that had heard no site acknowledged changes without a quorum](bugs/0.4.0/hubs-alone-acknowledge.md)
+- [Streams and rules over answers lost finals after an edit of their source](bugs/0.4.0/stream-over-edited-source-skips-finals.md)
+- [The finals of a query over answers were lost with their source](bugs/0.4.0/readers-finals-have-no-owner.md)
+
+### the link
+
+- [Dozens of percentile listings on one view had late finals](bugs/0.4.0/many-percentiles-delay-finals.md)
 
 ### the shipper and formats
 
+- [A shield's batch was 400, and a shipper kept its old token](bugs/0.4.0/good-requests-were-refused.md)
+- [A slip in `only_if` passed over every line for good](bugs/0.4.0/only-if-slip-spends-lines.md)
 - [CDNs' inner requests were counted, and CloudFront's paths stayed escaped](bugs/0.4.0/cdn-inner-requests.md)
 - [Lines that are in no file cannot be saved, and now raise an alert](bugs/0.4.0/lines-in-no-file.md)
+- [OTLP's records lost their resource's domain, or their own time](bugs/0.4.0/otlp-loses-resource-and-time.md)
+- [Two shippers sent one log for good](bugs/0.4.0/two-shippers-double-log.md)

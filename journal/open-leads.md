@@ -15,25 +15,20 @@ Independent tests saw each of these once, or read it in the code. None has a scr
 | sites | A revoked leader without the new `ca.pem` once said 200 at `/health` for 55 s. Three more tries did not repeat it |
 | hubs | `skycube status` advises `accept-loss` for a written-off site that returns on a backup |
 | port | Where a value's type cannot be told, as for one name in two tables with two types, `round` and `::int` may take DuckDB's rule for ties. Read from the code, and not run |
-| alerts | A sliding rule that is longer than the sites keep records raises nothing until a whole window can be answered. Not tried |
 | hubs | The seams of the hub cost [about 4% of its CPU](decisions/hub-seams.md) at ten sites. Building every site's standing in each turn is suspected |
 | lab | A simulated outage does not hold for a hub that the operator has renamed (seeds 7063 and 7076), so `--absences` adds none there |
 | lab | The large Spin case of three sites and two attempts has not run to its end since `votes.pml` was changed, nor has `lab/check`'s `farewells` since its edit |
 | hubs | With three sites, a hub away and one site on 64 kbit/s, exact answers [lacked `final` for up to 37 s](runs/checks-after-the-known-losses.md). Every site must record a final then |
 | lab | `simulate --operators --seeds 8201727`: the judge probably counts a deletion's sites after one of them has lost its log |
 | tests | `bin/test --quick` took about 9 minutes on eight cores. Some 220 more tests are `@Slow` now, and it was not timed again |
-| history | An emptied hub copied all, a quarter and none of its archives in bulk in three tries, and the rest window by window. |
 | history | Fifty readers at once [take about 20 core-seconds](runs/history-profiles.md), where the aim is 2 s on eight cores. Billing takes 1.6 times Parquet's CPU. No run was on a quiet machine. Results of outer SQL are stored twice |
 | hubs | Bundles halve the reports, where a fifth was hoped for: queries with another group column or a percentile stay alone. Shared bounds and flat small views [are not built](decisions/hub-turn.md) |
 | hubs | Sliding listings without panes [never hold back their large groups](decisions/unread-large-groups.md). A reader of one row wakes a whole listing |
 | bytes | Frames are 0.6% larger than those of 0.3.0, and [half of `steady`'s 2.7%](decisions/small-messages.md) is unexplained |
 | sites | A takeover takes 12.7 s, and 14.4 s in a flood, where the aims are 8 and 12. Its slowest receipt and the site's CPU [grew](decisions/failover.md) |
 | sites | Sliding queries of 60 slides had windows that were not final 20 s after the traffic, also before slides were shared |
-| alerts | `SkycubeProducerSilent` paged for 5 s at a drain's end, for a healthy shipper |
 | hubs | **A hub that restarts in a flood** [recovers, but is 24 s stale at 60 sites and 57 s at 150](decisions/restart-in-a-flood.md). A new chain reloads all small listings, twins renew as a group, and `RenewalQueue` and the 50 kB floor are constants. Two rations of reports lost |
 | hubs | **300 sites miss the 15 s, and a start of 150 has no margin.** [No single item is large](decisions/hub-cold-start.md), and wider bundles are the only large factor left. A heap of 14 GB has 15.8 GB resident then. Each streamed revision of a long answer syncs a cursor file |
-| sites | [The fix of a link's estimate](bugs/0.3.0/pauses-pass-for-a-thin-link.md) has not run on starved cores in its final form. A link under 400 kbit/s to a busy hub may now queue for 2 s, which was not measured |
-| tests | The whole suite takes 23 minutes, for a limit of 20. Run `bin/test --record` on an idle machine: the times of 40 s in `testing/class-seconds.tsv` are mostly guesses |
 | hubs | On starved cores, a restarted hub was healthy before any site's new chain had arrived |
 | bytes | Not built: [distinct counts at their homes](decisions/distinct-counts.md), tails that windows share, and live frames first between the hubs. [Churn](decisions/catalog-differences.md) is 298 kB for 100, a bounded [`stddev`](decisions/same-keys.md) 514 for 500. The queries of the outside probe were not priced |
 | bytes | A listing of percentiles that shares its view with a rule, ranking or HAVING still sends every histogram. A trial reports a false `wrong` for a ranking by a percentile |
@@ -62,3 +57,93 @@ Tests of [copied-final-stays-gone](bugs/0.3.0/copied-final-stays-gone.md) and [s
 The last tightening of the simulator's judges, which a second reader had proposed, was not read again. Many fixes to the fleet were only read.
 
 **What has had no hunt since ace37b75:** OpenTelemetry's Collector, and the systemd units.
+
+## Left by the fixes of 0.5.0
+
+Most were read in the code by whoever made the fix.
+
+### Finals of queries over answers
+
+- Sums of doubles over more than 3 million rows of `answers.NAME` vary in the last bits, as DuckDB's own do and as sql.md says. One thread would mend it, at several times the time. No test shows it, since it comes by chance. The table does name `drained` (DerivedQueriesTest).
+- Two edits of one query's slide at the two hubs at once can overlap each other (read, not run).
+- A source's windows that are held past their expiry are not copied. If both hubs are emptied in turn while a reader is behind them, those windows of the reader are lost (read, not run).
+- A suspended query over answers holds its sources' finals on disk until its own windows expire. No metric shows how far behind it is.
+- A lower limit that comes through `USING (window_start)` from a lookup, or under another name through a later branch of a UNION, is not seen among expired windows.
+- `OldCutRenewer.isSame` does not compare how a reader merges its source's windows. A reader of 0.4.0 with `max(domain, 3)` was right after the upgrade on processes, but one whose SQL is cut alike with and without merging would not be cut again (read, not run). The mend is to compare `DerivedCut.Source.merges` there.
+- Finals of 0 that 0.4.0 made from cleared windows stay as they are stored.
+- The random simulator's seeds (`skycube simulate`) run no SQL above the hub. The seeds of `QueryLifeContractTest` stand in for that.
+
+### Open answers over answers
+
+- Over a source with LIMIT, an upper limit, or a floor that only outer SQL tests, the lower bound of a sum falls to that of the final windows while an open one is behind. In the first two cases the true sum can fall too, so rule 3 of "No regress" cannot hold there.
+- An open answer over answers can cease to be exact at the same coverage when its hub hears late of an edit of the source. Seen once. It is the open window that changes its definition, one level up.
+- A rule on `min` of minima of answers, on a value that the source computes from several aggregates, or on a value of a source that reads answers itself still waits for complete windows. Rules on extremes of a flooded source were not run.
+
+### Rules
+
+- Freeing old lookups needs the hubs to keep and copy them outside the catalog. Bulk copies of archives carry no outer results, so "both hubs have the finals" is not enough. No fix was built.
+- Lead-in windows (after an edit lengthens a sliding window) are judged at their ends, so a page can be a slide late. One that a site has missed is not asked again. For a rule without outer SQL, their sites are not narrowed by `SiteScopes`.
+- A LIMIT ordered by a text key is still judged at once (journal/bugs/0.4.0/rule-on-extreme-pages-falsely.md says why). A rule of 0.3.0 that is loaded while no child is free keeps its old verdict until it is cut again.
+- `SkycubeRuleFailing` does not fire for a query that `OldCutCheck` refuses, nor for a reader whose source is suspended by a site.
+- Hubs report no delivery of their own alerts. So a hub that alone reaches no Alertmanager can repeat `SkycubeSiteMissing` later.
+- A query that arrives after its lookup's version was cleared away still lacks its earlier windows.
+- `RandomRulesTest` takes about 8 s a seed, since it runs real DuckDB children. Its traffic is at one site, and each seed has one fault.
+
+### SQL and the port
+
+- The window that is open at an upgrade keeps its old cut. A fleet that is still at 0.3's format takes no replacement, so its queries are cut again only at `confirm-release`.
+- For its first 15 s an ended window counts as open. So a scrape of 10 s windows shows a site with a raised `lateness` only by `state="complete"`.
+- At the port, a question with GROUP BY `region` is tolerated by the share among all of WHERE's sites, not row by row.
+- The port still describes a parameter without a cast as text, lacks `DECLARE` and a parameter cast to `regclass`, and pg8000 can get an error twice (probably since a statement fails at Describe, not at Parse). `\w` matches only ASCII, as in the C locale.
+- `FailureRisk` takes doubles for never failing, so an overflow of a double is null at the port. Division by zero is null by promise.
+- HTTP and standing queries give DuckDB 1.5's mean of intervals, which is up to a microsecond too high for each record.
+- 44 standing queries with percentiles and slides kept a hub at a full core for a minute after the traffic. Not profiled.
+
+### Tokens
+
+- `ReaderFinalsMaker` and `OuterFinalsMaker` take turns by query, not by owner, so many slow queries of one token delay the others' unread finals. Readers and rules make their own. Read, not run.
+- Readers of one query wait for `OuterEvaluator`'s lock without a deadline, and each stream reads its sources before it waits.
+- A cursor of a one-time question over a shared `answers.NAME` lasts while it is used, also after sharing has ended.
+- An edit costs time in proportion to the definitions that are kept. One query can gain 14,400 a day, up to the catalog's 40,000 for an owner. Not measured beyond 100.
+- A customer can estimate a missing site's share by trying `SET skycube.tolerate_missing`. The promise that the setting works leaves no way to hide it; tokens.md says so.
+- An erased dimension stays in finals, which never change; limits.md says so.
+
+### Links and the hub's turn
+
+- Loops 6, 9 and 12 of `journal/bugs/0.4.0/slow-is-taken-for-dead.md` are unchanged, and 1, 7, 8 and 10 can still occur in the cases that it names. None has a `@KnownBug` test: they were read, and never seen.
+- The sixty-site run has not been repeated, on one machine or many. Nor has three times a hub's load.
+- The link between the hubs has no receipts, so a starved hub can lower that estimate.
+- On a link of 8 kB/s, one message of 26 kB of orders holds up all receipts for 3 s, and the site sends nothing meanwhile. `QuestionsAheadOfBacklogTest` meets that, and its answer is exact only just within its 10 s. Any change to what is sent can tip it. The cure is to send large orders in pieces.
+- `ReaderFinalsCopier` has a fixed 30 s of its own, and could use `ProgressTimer`.
+
+### Open windows
+
+- A hub's limit on open windows goes by its own heap, and not by the sites'. A site with under 10 kB of heap for each window is then missing from some open answers. Only its log says why: there is no metric.
+- A hub's open windows have no `HeapShare`, since the shares of windows add up to 0.95 already. Windows that wait for a quorum, held windows that a stream follows, and windows that readers open beyond the limit are not counted.
+- A site's cube keeps about 100 bytes for each view and held slice, outside `WindowPool`. That is 150 MB for 2,000 views and a `producer_wait` of 65 minutes (arithmetic, not run).
+- With tiny pools, the simulator showed a reader who changes hubs with `after` get no answer for a window that a site no longer follows (`AFTER_IS_ANSWERED`). Its seeds do not draw small pools, and its judge has no excuse for them.
+- A site does not tell the hub that it has forgotten a rank search. The hub repeats all orders after 6 s.
+
+### Sites and drains
+
+- A window that waited across a drain can be 410 after an accepted loss at that site and a hub's reboot, although it never had a final.
+- After a rollback within a drain that lost no record, finals still get `data_loss`, and the status warns of the drain.
+- A producer that sends less often than every 15 s never has a usual lag, so each of its batches can hold the seal for 15 s.
+- A join can reshuffle the witnesses so that drained sites leave a committee without a quorum. Only retirements are held back. Read, not run.
+- A site node's own questions end by the lateness in its file, and not by the one in force.
+- No seed confirms a release; only `ReleaseConfirmationTest` does.
+
+### Clients, tools and the console
+
+- `ExportApi` tests for a known loss before a possible one, so a second unchecked start within an accepted loss's span would be archived for good.
+- A Parquet folder does not record the token's condition, so a customer's export covers time for the operator's.
+- An export goes by the site's region at `from`, so a token with a condition on `region` can export records from after the site has left it.
+- A reader's final has `silent_producers` only from its newest source windows, so a month's total over marked windows has no mark.
+- In a drain, a busy shipper or Kafka member always has a batch under way, so it refuses another `--to`, which the 503 advises.
+- `init` calls the secrets complete when a hub that is added again has only a revoked certificate.
+- A shipper warns of a gap in a CloudFront log whose `#Fields` change their order from file to file. It loses nothing.
+- Through pgJDBC, a date BC is read as AD, and a time zone or `search_path` at login is passed over.
+- The unit `host` stores a whole URL as the domain. OTLP drops values that lie over five levels deep. The topology refuses a time with a space for `T`.
+- The cookbook's bill makes one customer of all `co.uk`. `skycube status` calls a drained site missing.
+- The console's lesser faults stand, but for the double click and a board's name: a cut site reads "ok" for 15 s, an admin's save of another's board makes a copy, and focus is lost after Pin.
+- The manual's disagreements with itself are not settled, and it has over 46,000 words.

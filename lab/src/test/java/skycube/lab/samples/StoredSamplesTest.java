@@ -60,7 +60,9 @@ class StoredSamplesTest {
                 }
             }
             for (Path log : FileOperations.list(folder.resolve("logs"))) {
-                assertThat(Files.readString(log)).as("%s", log).doesNotContainPattern(" ERROR |(?i:damage|corrupt)");
+                // A node that starts slowly says what could have kept it waiting, which is no report of damage.
+                String said = Files.readString(log).replace("was lost, damaged or rolled back", "");
+                assertThat(said).as("%s", log).doesNotContainPattern(" ERROR |(?i:damage|corrupt)");
             }
 
             // Empty hubs believe the site's catalog only if its entries still have the bytes that were signed.
