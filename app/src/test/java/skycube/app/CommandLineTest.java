@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.testing.KnownBug;
 
 /** The real launcher and JVM without a locale, as under cron, against a hub that has fixed replies. */
 @Timeout(120)
@@ -171,6 +172,20 @@ class CommandLineTest {
         assertThat(ran.out().lines())
                 .containsExactly("q.ab.0-60000.parquet", "q.ab.60000-120000.parquet", "q.cd.120000-180000.parquet");
         assertThat(ran.err()).contains("an earlier query of that name");
+    }
+
+    @Test
+    @KnownBug(value = "the export goes on where the old query's file ends, between two windows", failsWith = "/60000")
+    void anArchiveGoesOnAtAWindowOfAQueryThatWasAddedAgainWithLongerOnes() throws Exception {
+        replyWithEditedQuery("ab", 60_000, "n");
+        run("bin/skycube export --query q --from 0 --to 60000 --format parquet --out archive");
+        replies.put("/v1/queries/q", """
+                {"name": "q", "id": "cd", "from": 0, "window": "2m", "slide": "2m"}""");
+        requests.clear();
+
+        run("bin/skycube export --query q --from 0 --to 240000 --format parquet --out archive");
+
+        assertThat(requests).noneMatch(request -> request.contains("/windows/60000"));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.HoursOfQueries.BOTH;
 import static skycube.lab.sim.HoursOfQueries.DAY;
@@ -29,6 +30,7 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Store;
 import skycube.lab.sim.world.TestHooks;
 import skycube.outer.OneTimeQuestion;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 
 /** What questions and queries over answers make of windows that have expired. Times are minutes into the run. */
@@ -276,6 +278,42 @@ class ExpiredSourcesTest {
                 .isEqualTo(askUntil(HOUR, "SELECT domain FROM answers.usage ORDER BY 1")
                         .rows()
                         .page(0, 99));
+    }
+
+    @Test
+    @Slow
+    @KnownBug(value = "a window that is too costly keeps its definition from being settled", failsWith = "the deletion")
+    void aReaderThatWasTooCostlyAndHasBeenEditedLetsGoOfItsOldSource() throws Exception {
+        life.put(query("old", USAGE));
+        life.put(query("usage", USAGE + " ORDER BY n"));
+        life.put(query(
+                "copy",
+                "SELECT sum(list_sum(range(least(n, 2) * 200000000))) AS n FROM answers.old WHERE window_end = now()"));
+        life.leapTo(WINDOW + 1);
+        life.put(query("copy", copyOf("usage") + " ORDER BY n"));
+        life.leapTo(2 * WINDOW + 1);
+        life.leapTo(3 * WINDOW + 1);
+        DeletionResult deletion = life.hubs.call(EAST, (hub, now) -> hub.delete("old", OptionalLong.empty(), now));
+
+        assertThat(deletion).as("the deletion").isEqualTo(DeletionResult.DELETED);
+    }
+
+    @Test
+    @Slow
+    @KnownBug(
+            value = "an expired window after a kept one refuses any question without from",
+            failsWith = "have expired")
+    void aQuestionOnTheNewestWindowsIsAnsweredAfterAnEditToAShorterKeep() throws Exception {
+        life.put(keptForADay(query("usage", USAGE)));
+        life.put(query("usage", USAGE));
+        life.leapTo(WINDOW + 1);
+        life.leapTo(5 * HOUR + 1);
+
+        assertThatCode(
+                        () -> askUntil(
+                                5 * HOUR,
+                                "SELECT n FROM answers.usage WHERE window_start = (SELECT max(window_start) FROM answers.usage)"))
+                .doesNotThrowAnyException();
     }
 
     private Answer askUntil(int end, String sql) throws InterruptedException {
