@@ -147,3 +147,6 @@ Most were read in the code by whoever made the fix.
 - The cookbook's bill makes one customer of all `co.uk`. `skycube status` calls a drained site missing.
 - The console's lesser faults stand, but for the double click and a board's name: a cut site reads "ok" for 15 s, an admin's save of another's board makes a copy, and focus is lost after Pin.
 - The manual's disagreements with itself are not settled, and it has over 46,000 words.
+- A deleted query's `.empty` files cover time too, so its successor's rows of that time are never archived. An export walks a gap of expired definitions in steps of 5 s.
+- An edit from a slide of 1d to 23h can wait 23 days for a start that both share.
+- Over a partly expired query, `max(window_end) - INTERVAL …` is 410, although it needs no expired window.

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.testing.KnownBug;
 
 /** The real launcher and JVM without a locale, as under cron, against a hub that has fixed replies. */
 @Timeout(120)
@@ -175,7 +174,6 @@ class CommandLineTest {
     }
 
     @Test
-    @KnownBug(value = "the export goes on where the old query's file ends, between two windows", failsWith = "/60000")
     void anArchiveGoesOnAtAWindowOfAQueryThatWasAddedAgainWithLongerOnes() throws Exception {
         replyWithEditedQuery("ab", 60_000, "n");
         run("bin/skycube export --query q --from 0 --to 60000 --format parquet --out archive");
@@ -185,7 +183,9 @@ class CommandLineTest {
 
         run("bin/skycube export --query q --from 0 --to 240000 --format parquet --out archive");
 
-        assertThat(requests).noneMatch(request -> request.contains("/windows/60000"));
+        assertThat(requests)
+                .noneMatch(request -> request.contains("/windows/60000"))
+                .anyMatch(request -> request.contains("/windows/120000"));
     }
 
     @Test

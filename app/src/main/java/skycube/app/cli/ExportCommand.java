@@ -142,7 +142,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         try (var files = new ParquetFolder(folder, finals.name(), finals.id())) {
             if (files.hasFilesOfOtherId()) {
                 terminal.remark(
-                        "The folder has files of an earlier query of that name. Their time is not exported again.");
+                        "The folder has files of an earlier query of that name. No window that begins in their time is exported.");
             }
             for (QueryPeriod period : finals.periodsFrom(from)) {
                 files.fill(

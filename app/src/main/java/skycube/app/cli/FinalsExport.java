@@ -75,7 +75,11 @@ final class FinalsExport {
 
     /** Hands over the windows that start in the span, and returns the start of the first that it leaves out, or the span's end. */
     long export(Span starts, Consumer<JsonNode> sink) {
-        for (long start = starts.start(); start < starts.end(); start = QueryPeriod.startAfter(query, start)) {
+        QueryPeriod period = QueryPeriod.at(query, starts.start());
+        long first = starts.start() < period.until()
+                ? Math.min(period.until(), Math.ceilDiv(starts.start(), period.slideMillis()) * period.slideMillis())
+                : starts.start();
+        for (long start = first; start < starts.end(); start = QueryPeriod.startAfter(query, start)) {
             String path = FailoverClient.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
             boolean isInGap = start >= QueryPeriod.at(query, start).until();
             hasMetGap |= isInGap;

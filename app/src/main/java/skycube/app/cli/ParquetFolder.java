@@ -60,6 +60,12 @@ final class ParquetFolder implements Closeable {
                     hasFilesOfOtherId |= !file.group(1).equals(id);
                     covered.merge(Long.valueOf(file.group(2)), Long.valueOf(file.group(3)), Math::max);
                 });
+        // The files of two queries may lie within each other.
+        long end = Long.MIN_VALUE;
+        for (Map.Entry<Long, Long> file : covered.entrySet()) {
+            end = Math.max(end, file.getValue());
+            file.setValue(end);
+        }
     }
 
     boolean hasFilesOfOtherId() {

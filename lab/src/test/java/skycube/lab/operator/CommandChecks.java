@@ -99,7 +99,7 @@ abstract class CommandChecks {
     @Test
     void aQuestionBeginsWhereItsWhereSaysOrElseFiveMinutesAgo() throws Exception {
         assertThat(millisAskedBy("ts >= now() - INTERVAL 20 SECOND")).isEqualTo(20_000);
-        assertThat(millisAskedBy("ts IS NOT NULL")).isBetween(230_000L, 305_000L);
+        assertThat(millisAskedBy("ts IS NOT NULL")).isBetween(245_000L, 305_000L);
     }
 
     private long millisAskedBy(String condition) throws Exception {
