@@ -75,11 +75,7 @@ class SiteStatusTest implements TestHooks {
     @Test
     void aSitesLatenessPutsOffWhatItOwes() {
         var hubs = new TwoHubs(this);
-        ClusterLayout file = hubs.world().layout();
-        List<ClusterLayout.Site> sites = file.sites().stream()
-                .map(site -> new ClusterLayout.Site(site.place(), site.home(), site.since(), site.until(), 70_000))
-                .toList();
-        restartEastWith(hubs, new ClusterLayout(file.schema(), file.hubs(), sites));
+        hubs.world().sites().forEach(site -> site.setLateness(70_000));
         hubs.put(EAST, "all", COUNT);
         sealsStopAt = at(40);
 
