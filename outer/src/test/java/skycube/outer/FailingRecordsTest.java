@@ -1,13 +1,16 @@
 package skycube.outer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.model.Answer;
 import skycube.sql.SqlException;
+import skycube.testing.KnownBug;
 
 /** At the PostgreSQL port, a record on which an expression fails is an error, as it is in plain DuckDB. */
 class FailingRecordsTest {
@@ -77,5 +80,21 @@ class FailingRecordsTest {
                         false,
                         true),
                 () -> false);
+    }
+
+    @Test
+    @KnownBug(value = "failures are counted without the CASE around a subquery", failsWith = "fails for")
+    void aCaseWithASubqueryStillGuardsItsBranch() {
+        assertThatCode(() -> strictAnswer(
+                        "SELECT count(CASE WHEN status < 100 THEN status::TINYINT + (SELECT min(status) FROM meanings) END) FROM requests"))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(value = "the port's check of ties is put within try", failsWith = "volatile")
+    void anErrorThatIsNeverRaisedFailsNothing() {
+        assertThatCode(() -> strictAnswer(
+                        "SELECT sum(CASE WHEN typeof(status) = 'DOUBLE' THEN error('a half') ELSE sqrt(status) END) FROM requests"))
+                .doesNotThrowAnyException();
     }
 }

@@ -1,6 +1,7 @@
 package skycube.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.postgres.Port.lines;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.postgres.dialect.QueryTranslator;
+import skycube.testing.KnownBug;
 
 /** A parameter means what it means to PostgreSQL. The records' bytes are 0 to 99, and come to 4,950. */
 @Timeout(120)
@@ -270,6 +272,17 @@ class ParametersTest {
             statement.setShort(1, (short) 40);
 
             assertThat(Port.lines(statement.executeQuery())).containsExactly("80000");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a quotient by seconds counts as inexact", failsWith = "off by one")
+    void aCountPerSecondCanBeRoundedDown() throws SQLException {
+        try (var connection = port.connect("");
+                var statement = connection.prepareStatement(
+                        "SELECT floor(count(*) / extract(epoch from interval '5 seconds')) FROM requests")) {
+            assertThatCode(() -> assertThat(run(statement)).containsExactly("20"))
+                    .doesNotThrowAnyException();
         }
     }
 }

@@ -19,6 +19,7 @@ import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.refusal.UncertainLinesPolicy;
+import skycube.testing.KnownBug;
 
 /** Saved lines that turn up again where no sample of their text shows it. */
 class EasilyDoubledLinesTest extends TimedLogFixture {
@@ -279,6 +280,20 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
 
         ship();
 
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    @KnownBug(value = "a shipper takes its own mark for another's", failsWith = "has lines of this log already")
+    void aLoneShipperGoesOnAfterALongFirstLine() throws Exception {
+        Files.createFile(log);
+        try (Shipper shipper = start()) {
+            request(log, 0, "/a" + "x".repeat(600));
+            shipper.run(true);
+            request(log, 1, "/b" + "x".repeat(600));
+
+            assertThatCode(() -> shipper.run(true)).doesNotThrowAnyException();
+        }
         assertAllSavedAndNoMore();
     }
 }
