@@ -285,4 +285,14 @@ class ParametersTest {
                     .doesNotThrowAnyException();
         }
     }
+
+    @Test
+    @KnownBug("an element of a list of percentiles is rounded as a numeric")
+    void aHalfInAListOfPercentilesRoundsToEven() throws SQLException {
+        try (var connection = port.connect("");
+                var statement = connection.prepareStatement(
+                        "SELECT round((percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY y))[1]) FROM (VALUES (2),(3)) v(y)")) {
+            assertThat(run(statement)).containsExactly("2");
+        }
+    }
 }

@@ -296,4 +296,19 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
         }
         assertAllSavedAndNoMore();
     }
+
+    @Test
+    @KnownBug(value = "equal health checks pass for one log", failsWith = "has lines of this log already")
+    void twoServersThatBeginWithTheSameChecksAreBothSent() throws Exception {
+        Files.createFile(log);
+        try (Shipper second = start()) {
+            for (int check = 0; check < 4; check++) {
+                request(log, check, "/health");
+            }
+            shipFromAnotherMachine();
+            serve(log, 4, 2);
+
+            assertThatCode(() -> second.run(true)).doesNotThrowAnyException();
+        }
+    }
 }
