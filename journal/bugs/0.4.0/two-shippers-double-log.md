@@ -16,6 +16,10 @@ Area: the shipper and formats.
 
 **Cost.** Up to three lines count twice before the loser stops.
 
-**What remains.** A second shipper is not noticed if it begins with `--from-end`, or on an empty file of a log that the first has long followed.
+**An independent test broke the fix twice.** With lines of over 512 bytes the final mark is the first, which the shipper had set itself, so a lone shipper stopped at its second line.
+And of two new servers with the same four health checks, one stopped. `ShortNewLogs` now claims neither a mark that it may have set, nor one of equal requests.
+Tests: `aLoneShipperGoesOnAfterALongFirstLine` and `twoServersThatBeginWithTheSameChecksAreBothSent`.
+
+**What remains.** In those two cases a second shipper is not noticed. Nor is it if it begins with `--from-end`, or on an empty file of a log that the first has long followed.
 
 **Tests.** Three in `EasilyDoubledLinesTest`, from `aClaimThatGotNoAnswerIsLostToAnotherShippers` on, and `LogStateTest.aClaimThatIsRepeatedIsToldFromAnothers`.

@@ -19,7 +19,6 @@ import skycube.shipper.delivery.RetryingSender;
 import skycube.shipper.files.Compression;
 import skycube.shipper.files.ListedFile;
 import skycube.shipper.refusal.UncertainLinesPolicy;
-import skycube.testing.KnownBug;
 
 /** Saved lines that turn up again where no sample of their text shows it. */
 class EasilyDoubledLinesTest extends TimedLogFixture {
@@ -284,7 +283,6 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     }
 
     @Test
-    @KnownBug(value = "a shipper takes its own mark for another's", failsWith = "has lines of this log already")
     void aLoneShipperGoesOnAfterALongFirstLine() throws Exception {
         Files.createFile(log);
         try (Shipper shipper = start()) {
@@ -298,7 +296,6 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     }
 
     @Test
-    @KnownBug(value = "equal health checks pass for one log", failsWith = "has lines of this log already")
     void twoServersThatBeginWithTheSameChecksAreBothSent() throws Exception {
         Files.createFile(log);
         try (Shipper second = start()) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,8 +51,7 @@ public final class LogFollower implements Closeable {
     private final List<Path> logs;
     private final Set<Path> earlierLogs;
     private final ProgressTable progress;
-    private final Set<Path> shortNewLogs = new HashSet<>();
-    private final List<Long> marksToClaim = new ArrayList<>();
+    private final ShortNewLogs shortNewLogs;
     private final FileFingerprints fingerprints = new FileFingerprints();
     private final LogLocks locks;
     private final OpenFiles files;
@@ -84,6 +82,7 @@ public final class LogFollower implements Closeable {
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, locations.logs(), locations.places(), locks);
         files = new OpenFiles(finder, locks);
+        shortNewLogs = new ShortNewLogs(options.format());
         oldestUnread = new OldestUnreadTimeFinder(progress, options.format());
         missingLines = new MissingLinesReporter(progress);
         newLogs = NewLogHistorySkipper.among(logs, earlierLogs, progress);
@@ -196,14 +195,9 @@ public final class LogFollower implements Closeable {
         }
     }
 
-    /**
-     * The marks of new logs that were too short to be recognised at the start, and no longer are. Another shipper may have begun such a log
-     * too.
-     */
+    /** See {@link ShortNewLogs}. */
     public List<Long> takeMarksToClaim() {
-        List<Long> marks = List.copyOf(marksToClaim);
-        marksToClaim.clear();
-        return marks;
+        return shortNewLogs.takeMarksToClaim();
     }
 
     /** Counts all that the files hold as read. */
@@ -264,14 +258,11 @@ public final class LogFollower implements Closeable {
     private List<RawLineChunk> chunksOf(LinesRead lines) throws IOException {
         var chunks = new ArrayList<RawLineChunk>();
         for (LinesRead.Part part : lines.parts()) {
-            boolean needsClaim = part.text().hasWholeOpening()
-                    && shortNewLogs.remove(part.file().listed().log());
-            if (needsClaim) {
-                marksToClaim.add(part.text().openingHashes().getLast());
-            }
+            byte[] withHeaders = headers.putBefore(part);
+            boolean needsClaim = shortNewLogs.onLines(part.file().listed().log(), part.text(), withHeaders);
             chunks.add(new RawLineChunk(
                     part.file().listed().log().toString(),
-                    headers.putBefore(part),
+                    withHeaders,
                     RawLineChunk.Origin.LOG,
                     part.text().openingHashes(),
                     fingerprints.takeDue(part.text(), System.nanoTime()) || needsClaim));
