@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.CommandFailure;
 import skycube.app.SmallCluster;
+import skycube.testing.KnownBug;
 
 class ProvisioningTest {
     private SmallCluster cluster;
@@ -52,6 +53,21 @@ class ProvisioningTest {
 
         SecretsFolder.write(file, later + Provisioning.FOUNDING_SITE + "\n");
         assertThat(isAdded.getAsBoolean()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "a renewal calls every site without a since a founding one", failsWith = "after the renewal")
+    void anAddedSiteStaysOneWhenItsCertificatesAreRenewed() throws IOException {
+        for (int node = 1; node <= 3; node++) {
+            Files.delete(cluster.secrets().credential("gru-" + node));
+        }
+        var identity = new Identity(Identity.Role.SITE, "gru", "gru-2");
+        BooleanSupplier isAdded = () -> new NodeCredentials(cluster.secrets(), identity, false).isOfAddedSite();
+        Provisioning.fill(cluster.topology(), cluster.id());
+        assertThat(isAdded.getAsBoolean()).isTrue();
+
+        Provisioning.fill(cluster.topology(), cluster.id(), Duration.ofDays(1), true);
+        assertThat(isAdded.getAsBoolean()).as("added, after the renewal").isTrue();
     }
 
     @Test

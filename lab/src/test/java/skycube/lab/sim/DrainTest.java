@@ -26,6 +26,7 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
+import skycube.testing.KnownBug;
 import skycube.wire.FleetSite;
 
 /** Of four sites, s1 is drained from about second 30 on. Windows last 5 s. */
@@ -222,6 +223,25 @@ class DrainTest {
         hubs.runUntil(100);
 
         assertThat(coverageOfFinal(30).silentProducers()).isOne();
+    }
+
+    @Test
+    @KnownBug(value = "a second drain is taken for a lengthening while the first still closes", failsWith = "between")
+    void theTimeBetweenTwoDrainsIsNotSealedEmptyWithoutAMark() {
+        site.setLateness(90_000);
+        drain("s1", 5);
+        hubs.runUntil(80);
+        Optional<SiteLog.Receipt> punctual = save(62);
+        drain("s1", 10);
+        hubs.runUntil(135);
+        long late = punctual.or(() -> save(62)).orElseThrow().late();
+        hubs.runUntil(200);
+
+        assertThat(late == 0
+                        || hubs.answer(EAST, "all", 60).drained().contains("s1")
+                        || coverageOfFinal(60).silentProducers() > 0)
+                .as("a window between the drains has its record, or says that it may not")
+                .isTrue();
     }
 
     @Test
