@@ -825,6 +825,7 @@
 - [Certificates of 0.3.0 let an added site give void receipts](bugs/0.4.0/old-certificates-give-void-receipts.md)
 - [Some errors of OTLP were not in OTLP's form](bugs/0.4.0/otlp-errors-are-no-status.md)
 - [Three copies that were damaged in different places were all given up](bugs/0.4.0/every-copy-damaged.md)
+- [Three holes in new fixes: a second drain, a renewal, and a cast at the port](bugs/0.4.0/holes-in-the-fixes-of-drains-and-the-port.md)
 
 ### the hub
 

@@ -150,3 +150,12 @@ Most were read in the code by whoever made the fix.
 - A deleted query's `.empty` files cover time too, so its successor's rows of that time are never archived. An export walks a gap of expired definitions in steps of 5 s.
 - An edit from a slide of 1d to 23h can wait 23 days for a start that both share.
 - Over a partly expired query, `max(window_end) - INTERVAL …` is 410, although it needs no expired window.
+
+### From the independent tests of those fixes
+
+- `SiteDrain.sealLimit` ends the wait for a lease by the clock, also if the site was off all that time. Those finals are marked.
+- With a slow vote, the log's drain begins up to 15 s before the fleet's. Those windows would be empty and unmarked.
+- `Relayed(site, Lateness)` has an old outer tag, so it may pass `NewMessageGate`. A fleet with a doubtful drain may be unreadable to 0.4.0, which would then not learn that it must stop.
+- `Answer.lackingAt` has a fixed 15 s, so under a raised `lateness` healthy sites count as missing in `answers.NAME` and in scrapes.
+- `FailoverClient` takes a dry-run `PUT` for one that may take effect.
+- `HubConnectionTest` no longer checks a rate's return with 1 s unexplained, nor that repeats give their room back without receipts. `LinkCongestionControllerTest` has two easier inputs. Both need cases as strict as before.

@@ -85,16 +85,17 @@ class FailingRecordsTest {
     @Test
     @KnownBug(value = "failures are counted without the CASE around a subquery", failsWith = "fails for")
     void aCaseWithASubqueryStillGuardsItsBranch() {
-        assertThatCode(() -> strictAnswer(
-                        "SELECT count(CASE WHEN status < 100 THEN status::TINYINT + (SELECT min(status) FROM meanings) END) FROM requests"))
+        assertThatCode(
+                        () -> strictAnswer(
+                                "SELECT count(CASE WHEN status < 100 THEN status::TINYINT + (SELECT min(status) FROM meanings) END) FROM requests"))
                 .doesNotThrowAnyException();
     }
 
     @Test
-    @KnownBug(value = "the port's check of ties is put within try", failsWith = "volatile")
     void anErrorThatIsNeverRaisedFailsNothing() {
-        assertThatCode(() -> strictAnswer(
-                        "SELECT sum(CASE WHEN typeof(status) = 'DOUBLE' THEN error('a half') ELSE sqrt(status) END) FROM requests"))
+        assertThatCode(
+                        () -> strictAnswer(
+                                "SELECT sum(CASE WHEN typeof(status) = 'DOUBLE' THEN error('a half') ELSE sqrt(status) END) FROM requests"))
                 .doesNotThrowAnyException();
     }
 }

@@ -1,5 +1,8 @@
 package skycube.app.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,8 +46,18 @@ public final class Provisioning {
     /** A site whose {@code since} was forgotten still gets its first certificates later than the hubs. */
     private boolean isAdded(Topology.Site site) {
         return site.layout().since() != Long.MIN_VALUE
+                || site.nodes().stream().map(Topology.SiteNode::name).anyMatch(this::isCertifiedAsAdded)
                 || (topology.hubs().stream().map(Topology.Hub::name).anyMatch(this::isCertified)
                         && site.nodes().stream().map(Topology.SiteNode::name).noneMatch(this::isCertified));
+    }
+
+    private boolean isCertifiedAsAdded(String node) {
+        try {
+            return isCertified(node)
+                    && Files.readAllLines(secrets.credential(node), ISO_8859_1).contains(ADDED_SITE);
+        } catch (IOException e) {
+            throw CommandFailure.ofFile("cannot read " + secrets.credential(node), e);
+        }
     }
 
     private boolean isCertified(String node) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.CommandFailure;
 import skycube.app.SmallCluster;
-import skycube.testing.KnownBug;
 
 class ProvisioningTest {
     private SmallCluster cluster;
@@ -56,7 +55,6 @@ class ProvisioningTest {
     }
 
     @Test
-    @KnownBug(value = "a renewal calls every site without a since a founding one", failsWith = "after the renewal")
     void anAddedSiteStaysOneWhenItsCertificatesAreRenewed() throws IOException {
         for (int node = 1; node <= 3; node++) {
             Files.delete(cluster.secrets().credential("gru-" + node));

@@ -26,7 +26,6 @@ import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
-import skycube.testing.KnownBug;
 import skycube.wire.FleetSite;
 
 /** Of four sites, s1 is drained from about second 30 on. Windows last 5 s. */
@@ -226,7 +225,6 @@ class DrainTest {
     }
 
     @Test
-    @KnownBug(value = "a second drain is taken for a lengthening while the first still closes", failsWith = "between")
     void theTimeBetweenTwoDrainsIsNotSealedEmptyWithoutAMark() {
         site.setLateness(90_000);
         drain("s1", 5);

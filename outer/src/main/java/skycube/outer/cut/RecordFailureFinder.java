@@ -73,13 +73,15 @@ final class RecordFailureFinder {
         return finder.question();
     }
 
-    /** {@code try} takes no subquery and no column of an outer query, so an expression with one is taken in pieces. */
+    /** {@code try} takes no subquery, no {@code error} and no column of an outer query, so an expression with one is taken in pieces. */
     private void countFailuresOf(JsonNode tree, Optional<JsonNode> filter) {
         if (!risk.canFail(tree)) {
             return;
         }
         if (!Trees.isExpression(tree)
-                || Trees.contains(tree, Trees::isSubquery)
+                || Trees.contains(
+                        tree,
+                        part -> Trees.isSubquery(part) || Trees.functionOf(part).equals("error"))
                 || read.typeOf(tree).isEmpty()) {
             tree.forEach(child -> countFailuresOf(child, filter));
             return;

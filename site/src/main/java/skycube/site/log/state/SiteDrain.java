@@ -29,7 +29,9 @@ public record SiteDrain(long from, long until, Closing closing) {
         /** It has taken every batch so far. */
         WHOLE,
         /** It has refused a batch, whose producer may have had earlier records too. So the rest of that time is marked. */
-        WITH_REFUSALS
+        WITH_REFUSALS,
+        /** A later drain has joined it, so the log refuses the time between the two as well. All that is unsealed is marked. */
+        WITH_GAP
     }
 
     /** A drain whose start is not known. */
@@ -56,7 +58,10 @@ public record SiteDrain(long from, long until, Closing closing) {
     /** The drain that follows a request for that span. One that is under way is only lengthened. */
     SiteDrain askedFor(Span span, long sealedBefore) {
         return sealedBefore < until
-                ? new SiteDrain(from, Math.max(until, span.end()), closing)
+                ? new SiteDrain(
+                        from,
+                        Math.max(until, span.end()),
+                        isClosing(sealedBefore) && span.start() > until ? Closing.WITH_GAP : closing)
                 : new SiteDrain(Math.min(span.start(), span.end() - Span.SLICE_MILLIS), span.end(), Closing.WHOLE);
     }
 
@@ -66,7 +71,7 @@ public record SiteDrain(long from, long until, Closing closing) {
     }
 
     SiteDrain afterRefusal() {
-        return new SiteDrain(from, until, Closing.WITH_REFUSALS);
+        return closing == Closing.WITH_GAP ? this : new SiteDrain(from, until, Closing.WITH_REFUSALS);
     }
 
     /** Whether a log with that seal still takes records from before the drain. */
@@ -101,7 +106,11 @@ public record SiteDrain(long from, long until, Closing closing) {
 
     /** The finals of the time before this that is still unsealed may lack records which a refusal has kept out. */
     long marksBefore() {
-        return closing == Closing.WITH_REFUSALS ? from : 0;
+        return switch (closing) {
+            case AT_ONCE, WHOLE -> 0;
+            case WITH_REFUSALS -> from;
+            case WITH_GAP -> until;
+        };
     }
 
     /**
