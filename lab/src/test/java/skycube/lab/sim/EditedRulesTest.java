@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.RuleTrial.Requests;
+import skycube.testing.KnownBug;
 import skycube.testing.Slow;
 
 /** A shop has 20 requests a second, which fail during its incident. Times are seconds into the simulation. */
@@ -178,6 +179,33 @@ class EditedRulesTest {
         trial.hubs().runUntil(175);
 
         assertThat(trial.pagesOf("errors")).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("windows that are not due yet are taken to cover the time before the rule's first")
+    void aQueryThatBecomesARuleSoonAfterItsWindowGrewPagesAtItsNextSlide() throws InterruptedException {
+        RuleTrial trial = failing(0, 200);
+        trial.putAt(20, query("errors", BY_DOMAIN, 5, 5));
+        trial.putAt(32, query("errors", BY_DOMAIN, 120, 5));
+        trial.putAt(47, rule("errors", BY_DOMAIN, 120, 5, 0));
+        trial.hubs().runUntil(80);
+
+        assertThat(trial.pagesOf("errors")).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("lead-in windows that are skipped break each run")
+    void manyRulesWhoseWindowsGrowTogetherOutlastTheirWait() throws InterruptedException {
+        RuleTrial trial = failing(70, 200);
+        for (int number = 0; number < 40; number++) {
+            trial.putAt(20, rule("r" + number, BY_DOMAIN, 5, 5, 20));
+        }
+        for (int number = 0; number < 40; number++) {
+            trial.putAt(40, rule("r" + number, BY_DOMAIN, 300, 5, 20));
+        }
+        trial.hubs().runUntil(160);
+
+        assertThat(trial.pages()).hasSize(40);
     }
 
     private static RuleTrial failing(int from, int until) {

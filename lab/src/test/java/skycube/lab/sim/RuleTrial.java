@@ -5,6 +5,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -40,14 +41,14 @@ final class RuleTrial implements AlertingHub.Witness {
     /** When each page began and ended, in turn. As in Alertmanager, the last word of either hub counts. */
     private final Map<SortedMap<String, String>, List<Integer>> pages = new HashMap<>();
 
-    private boolean isAlertmanagerUp = true;
+    private final boolean[] reachesAlertmanager = {true, true};
 
     /** @param traffic gives the requests of each second, which go to the first site */
     RuleTrial(IntFunction<List<Requests>> traffic) {
         for (int number = 0; number < clients.length; number++) {
             int hub = number;
             var _ = new AlertingHub(
-                    hubs.world(), hubs.machine(hub), _ -> client(hub).feed(), this, () -> isAlertmanagerUp);
+                    hubs.world(), hubs.machine(hub), _ -> client(hub).feed(), this, () -> reachesAlertmanager[hub]);
         }
         hubs.world().timeline().every(1_000, () -> save(0, traffic.apply(now())));
     }
@@ -82,7 +83,11 @@ final class RuleTrial implements AlertingHub.Witness {
     }
 
     void setAlertmanagerUp(boolean isUp) {
-        isAlertmanagerUp = isUp;
+        Arrays.fill(reachesAlertmanager, isUp);
+    }
+
+    void setReachesAlertmanager(int hub, boolean reaches) {
+        reachesAlertmanager[hub] = reaches;
     }
 
     Map<SortedMap<String, String>, List<Integer>> pages() {
