@@ -204,6 +204,10 @@
 
 ## runs
 
+### clients and tests
+
+- [The first checks of 0.5.0](runs/first-checks-of-0.5.md)
+
 ### tests and the lab
 
 - [300 sites and 10,000 queries, on many machines](runs/three-hundred-sites.md)

@@ -159,3 +159,7 @@ Most were read in the code by whoever made the fix.
 - `Answer.lackingAt` has a fixed 15 s, so under a raised `lateness` healthy sites count as missing in `answers.NAME` and in scrapes.
 - `FailoverClient` takes a dry-run `PUT` for one that may take effect.
 - `HubConnectionTest` no longer checks a rate's return with 1 s unexplained, nor that repeats give their room back without receipts. `LinkCongestionControllerTest` has two easier inputs. Both need cases as strict as before.
+- A lookup's renewals seem to count toward the 100 edits in ten minutes. A rule whose `alert` is removed, and comes back with other SQL, judges its old open windows by the old SQL.
+- Causes of open bugs of pages: `JudgedWindowsExchange` tells a hub only of windows from before its return. `LeadInWindows` asks four questions a second and skips old windows, and `TrueWindowRuns` takes each hole for a break.
+  `RuleHistory.gapAt` gives no lead-in to a definition without `alert`.
+- Causes of two open bugs of readers: `AnswersTable.scan` refuses any gone stretch after the oldest kept one, and `timeColumns` drops `window_end` once two lengths differ. `ReaderFinalsMaker` waits for ever for a window that is too costly.
