@@ -13,6 +13,8 @@ Every run below shared 32 cores with other work, at loads of 30 to 125, and ran 
 | clients and connectors | 4, all of pages. Two are mended | Kafka and the shipper through drains and kills, shared archives, 14 streams, and 1,100 runs through pgJDBC |
 | the operator's tools | 5: two of the upgrade and three of exports. All are mended | certificates, restored and emptied hubs, a damaged store, `refound` and a moved node |
 
+[This diff](histories-of-edits-and-pages.diff) adds those four histories and their checker to the outside recorder. It judges no time limits.
+
 Of the recovered fixes, three had holes, which are among those five. `merged-rows-hide-unlisted` held. The halt at 32 sites was only read, and the fix of a link's estimate has been replaced.
 
 ## Attempts to break the fixes, of 15 to 25 minutes each
