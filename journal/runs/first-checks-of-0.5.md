@@ -42,6 +42,8 @@ No second reader has seen the new set-up of `SiteStatusTest.aSitesLatenessPutsOf
 | `stored-data-opens` from 3fd3fde1 | 00117b75 | passed |
 | the simulations and unit tests | 28ea47f4 | 4,953 passed, and **4 failed**: three of wrong clocks, by a new fix that is now mended, and one whose verdict the new boundary of failures had wrapped |
 | the same | a later one | 5,028 passed, and **1 failed**, which had raised the lateness only in a hub's file |
+| the whole suite, alone on the machine, in 28 minutes | 1d925c6d | 6,100 passed, and **1 failed**: the mend of that verdict had made a cycle between two packages of the simulator |
+| 38 of the outside scripts and the testers' own, among them all of lost data and of pages | b3cb7317, 00117b75 | all passed. The others of parts 2 to 6 passed only beside their fixes, but for `apply-stops-halfway` and `latest-lookup-fills-catalog`, which are open |
 | seeds with `--operators`; with busy hubs | several | 313 and 200 were clean |
 | seeds of `RandomRulesTest` | several | about 160. Of the last 81, none lost a page, and **three repeated one** |
 

@@ -3,6 +3,7 @@ package skycube.lab.sim;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +126,12 @@ public final class Simulation {
         } catch (Violation violation) {
             return simulation.outcome(Optional.of(violation));
         } catch (RuntimeException | AssertionError crash) {
-            Violation violation = Promise.NODES_KEEP_RUNNING.broken("%s", describe(crash));
+            // A hub reports what a follower throws as a failure, even if it is a judge's verdict.
+            Violation violation = Stream.<Throwable>iterate(crash, Objects::nonNull, Throwable::getCause)
+                    .filter(Violation.class::isInstance)
+                    .map(Violation.class::cast)
+                    .findFirst()
+                    .orElseGet(() -> Promise.NODES_KEEP_RUNNING.broken("%s", describe(crash)));
             return simulation.outcome(Optional.of(violation));
         }
     }

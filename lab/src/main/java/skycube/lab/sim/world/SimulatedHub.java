@@ -16,7 +16,6 @@ import skycube.hub.model.CatalogSigner;
 import skycube.hub.model.HubCapacity;
 import skycube.hub.model.HubDependencies;
 import skycube.hub.model.Refounding;
-import skycube.lab.sim.judge.Violation;
 import skycube.wire.ClusterLayout;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -241,9 +240,6 @@ public final class SimulatedHub {
             options.accept(running);
             running.onWindowFailure((window, failure) -> onWindowFailure.accept(window, failure));
             running.failures().listen(failure -> {
-                if (failure.cause() instanceof Violation ofJudge) {
-                    throw ofJudge; // A follower that judges answers has thrown it.
-                }
                 throw new AssertionError(failure.kind() + " " + failure.subject(), failure.cause());
             });
         }
